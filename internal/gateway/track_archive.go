@@ -103,6 +103,7 @@ func (e *trackEdit) openArchive(source io.ReaderAt, archive *editedArchive) (*me
 			edit.WrittenPart = e.name
 		}
 		if format := e.current.Layout.Manifest.Format; format == manifest.FormatTitle {
+			edit.ChecksTrackType = e.replaced != nil && e.streamChange == nil
 			open = edit.OpenArchive
 		} else {
 			edit.Previous = &manifest.Package{Parts: []manifest.Part{{Path: singlePartNames[format]}}}

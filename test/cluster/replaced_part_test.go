@@ -59,15 +59,46 @@ func TestReplacedPartKeepsTheAttributesOfItsRemainingTracks(t *testing.T) {
 	}
 }
 
-func TestForcedSubtitlesCanBeReplacedByAudio(t *testing.T) {
-	t.Parallel()
-	const partPath = "/v1/videos/film/tracks/main.mkv"
-	h := startHarness(t, twelveServers)
+// encodeSubtitledVideo returns a Matroska file with one subtitle track and no audio.
+func encodeSubtitledVideo(t *testing.T) []byte {
 	command := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields("-f lavfi -i testsrc2=size=96x64:duration=1 -f srt -i - -c:v libx264 -c:s srt -f matroska -")...)
 	command.Stdin = strings.NewReader("1\n00:00:00,000 --> 00:00:01,000\nHello\n")
 	subtitledVideo, err := command.Output()
 	require.NoError(t, err)
-	h.send(t, http.MethodPut, partPath+"?forced=true", subtitledVideo).requireStatus(t, http.StatusOK)
+	return subtitledVideo
+}
+
+func TestForcedSubtitlesCanBeReplacedByAudio(t *testing.T) {
+	t.Parallel()
+	const partPath = "/v1/videos/film/tracks/main.mkv"
+	h := startHarness(t, twelveServers)
+	h.send(t, http.MethodPut, partPath+"?forced=true", encodeSubtitledVideo(t)).requireStatus(t, http.StatusOK)
 	h.send(t, http.MethodPut, partPath+"?forced=true", buildMultitrackMatroska("a")).requireStatus(t, http.StatusUnprocessableEntity)
 	h.send(t, http.MethodPut, partPath, buildMultitrackMatroska("a")).requireStatus(t, http.StatusOK)
+}
+
+func TestAttributesDoNotPassToAnotherTrackType(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	const arguments = "-f lavfi -i testsrc2=size=96x64:duration=1 -f lavfi -i sine=duration=1 -c:v libx264 -c:a aac -f matroska -"
+	audio, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
+	require.NoError(t, err)
+	subtitles := encodeSubtitledVideo(t)
+	for id, test := range map[string]struct {
+		previous, replacement   []byte
+		query, expectedLanguage string
+	}{
+		"to-audio":     {subtitles, audio, "", "und"},
+		"to-subtitles": {audio, subtitles, "", "und"},
+		"with-query":   {subtitles, audio, "language=fr", "fr"},
+	} {
+		tracksPath := "/v1/videos/" + id + "/tracks"
+		h.send(t, http.MethodPut, tracksPath+"/main.mkv?language=de&role=commentary", test.previous).requireStatus(t, http.StatusOK)
+		h.send(t, http.MethodPut, tracksPath+"/main.mkv?"+test.query, test.replacement).requireStatus(t, http.StatusOK)
+		var list api.TrackList
+		require.NoError(t, json.Unmarshal(h.send(t, http.MethodGet, tracksPath, nil).body, &list))
+		require.Len(t, list.Renditions, 1, id)
+		require.Equal(t, test.expectedLanguage, list.Renditions[0].Language, id)
+		require.Empty(t, list.Renditions[0].Roles, id)
+	}
 }

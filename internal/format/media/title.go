@@ -33,6 +33,8 @@ type titleBuilder struct {
 	listedParts                       []manifest.Part
 	hasSettings, hasDependentSegments bool
 	sampleCount, subtitleBytes        int
+	// implicitStreamParts have a setting without a stream, which selects their only audio or subtitle track.
+	implicitStreamParts []string
 }
 
 // partError is an error in one part of a title.

@@ -18,6 +18,8 @@ type TitleEdit struct {
 	Previous *manifest.Package
 	// WrittenPart is the part that the edit adds or replaces, or "".
 	WrittenPart string
+	// ChecksTrackType is set if WrittenPart replaces a file, until ApplyStreamChange has adapted the settings.
+	ChecksTrackType bool
 }
 
 // OpenArchive is Open for the result of the edit. The other parts keep the conversions, the timing and the padding with which they were stored.
@@ -28,6 +30,9 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	}
 	b, err := e.buildTitle(source, files)
 	if err != nil {
+		return nil, err
+	}
+	if err := e.checkTrackType(b); err != nil {
 		return nil, err
 	}
 	e.matchStoredSubtitles(b)

@@ -25,7 +25,7 @@ func listLegacyTitleFiles() map[string]string {
 // storeEdit returns the title that an edit of previous stores, and its track directories.
 func storeEdit(t *testing.T, previous *manifest.Package, files map[string]string, writtenPart string) (*manifest.Package, []string) {
 	source := buildArchive(files)
-	asset, err := TitleEdit{previous, writtenPart}.OpenArchive(bytes.NewReader(source), int64(len(source)))
+	asset, err := TitleEdit{Previous: previous, WrittenPart: writtenPart}.OpenArchive(bytes.NewReader(source), int64(len(source)))
 	require.NoError(t, err)
 	stored := storeAsset(t, asset)
 	stored.requireSource(t, source)

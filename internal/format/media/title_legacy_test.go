@@ -88,7 +88,7 @@ func TestWrittenPartGetsTheCurrentRules(t *testing.T) {
 	files["cut.mp4"] = string(buildMP4(leadIn))
 	source, title := buildArchive(files), &manifest.Package{Parts: []manifest.Part{{Path: "cut.mp4"}, {Path: "other-parameters.m4a"}}}
 	for writtenPart := range files { // The rules of v0.6.0 would not delay the audio by the lead-in of cut.mp4.
-		_, err := TitleEdit{title, writtenPart}.OpenArchive(bytes.NewReader(source), int64(len(source)))
+		_, err := TitleEdit{Previous: title, WrittenPart: writtenPart}.OpenArchive(bytes.NewReader(source), int64(len(source)))
 		require.ErrorIs(t, err, ErrUnsupported, writtenPart)
 	}
 }
@@ -98,10 +98,10 @@ func TestFirstEditAcceptsASingleFileOfAnEarlierRelease(t *testing.T) {
 		files := buildLegacyTitleFiles(name)
 		files["de.vtt"] = "WEBVTT\n"
 		source, previous := buildArchive(files), &manifest.Package{Parts: []manifest.Part{{Path: name}}}
-		asset, err := TitleEdit{previous, "de.vtt"}.OpenFirstArchive(bytes.NewReader(source), int64(len(source)))
+		asset, err := TitleEdit{Previous: previous, WrittenPart: "de.vtt"}.OpenFirstArchive(bytes.NewReader(source), int64(len(source)))
 		require.NoError(t, err, name)
 		storeAsset(t, asset).requireSource(t, source)
-		_, err = TitleEdit{previous, name}.OpenFirstArchive(bytes.NewReader(source), int64(len(source)))
+		_, err = TitleEdit{Previous: previous, WrittenPart: name}.OpenFirstArchive(bytes.NewReader(source), int64(len(source)))
 		require.Error(t, err, "a written part gets the current rules")
 	}
 }

@@ -123,6 +123,9 @@ func (b *titleBuilder) applySettings(settings TitleSettings) error {
 			return fmt.Errorf("%w: the attributes of part %.200q: %w", ErrInvalid, setting.Part, err)
 		}
 		b.applyAttributes(t, setting.TrackAttributes)
+		if setting.Stream == "" {
+			b.implicitStreamParts = append(b.implicitStreamParts, setting.Part)
+		}
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package media
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/media/track"
@@ -14,6 +16,23 @@ type StreamError struct {
 	error
 	Part    string
 	streams []string
+}
+
+// checkTrackType returns a StreamError if a setting without a stream may be for another type of track than the only one
+// of e.WrittenPart. A change between audio and subtitles changes the number of subtitle tracks in the title.
+func (e TitleEdit) checkTrackType(b *titleBuilder) error {
+	if !e.ChecksTrackType || !slices.Contains(b.implicitStreamParts, e.WrittenPart) {
+		return nil
+	}
+	subtitles := slices.DeleteFunc(slices.Clone(b.tracks), func(t *titleTrack) bool { return !t.IsText })
+	if len(subtitles) == strings.Count(e.Previous.Multivariant, "\n#EXT-X-MEDIA:TYPE=SUBTITLES,") {
+		return nil
+	}
+	stream := "audio:0"
+	if slices.ContainsFunc(subtitles, func(t *titleTrack) bool { return t.part.Path == e.WrittenPart }) {
+		stream = "subtitles:0"
+	}
+	return &StreamError{fmt.Errorf("%w: the attributes of part %.200q may be for another stream than %s", ErrInvalid, e.WrittenPart, stream), e.WrittenPart, []string{stream}}
 }
 
 // StreamChange describes the audio and subtitle tracks of a replaced part.
