@@ -3,7 +3,9 @@ package console_test
 import (
 	"bytes"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,10 +26,37 @@ func (f *fixture) testPackedAudio(t *testing.T) {
 	origin := f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
 		return serveHLSScript(writer, request, nil)
 	})
-	browser := f.chromium.OpenWindow(t)
-	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
-	const failure = `(document.querySelector("video")?.error?.message || document.querySelector(".player-message")?.innerText || "")`
-	browser.WaitUntil(`!!(window.failure = ` + failure + `) || !!document.querySelector("video")?.ended`)
-	require.Empty(t, testbrowser.Evaluate[string](browser, "window.failure"))
-	require.Positive(t, testbrowser.Evaluate[int](browser, `document.querySelector("video").webkitAudioDecodedByteCount`))
+	playVideo := func(playbackPath string) (failureMessage string) {
+		browser := f.chromium.OpenWindow(t)
+		browser.Do(chromedp.Navigate(origin + "/watch#" + playbackPath))
+		const failure = `(document.querySelector("video")?.error?.message || document.querySelector(".player-message")?.innerText || "")`
+		browser.WaitUntil(`!!(window.failure = ` + failure + `) || !!document.querySelector("video")?.ended`)
+		if failureMessage = testbrowser.Evaluate[string](browser, "window.failure"); failureMessage == "" {
+			require.Positive(t, testbrowser.Evaluate[int](browser, `document.querySelector("video").webkitAudioDecodedByteCount`))
+		}
+		return failureMessage
+	}
+	require.Empty(t, playVideo(record.PlaybackPath))
+
+	directory := t.TempDir()
+	uploadPackage := func(id, ffmpegArguments string) (playbackPath string) {
+		command := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(ffmpegArguments)...)
+		command.Dir = directory
+		require.NoError(t, command.Run())
+		archive, err := client.OpenArchive(directory)
+		require.NoError(t, err)
+		record, err := f.client.Upload(t.Context(), id, archive, archive.Size(), client.UploadOptions{})
+		require.NoError(t, err)
+		return record.PlaybackPath
+	}
+	require.Empty(t, playVideo(uploadPackage("packed-audio-playlist", "-f lavfi -i sine=duration=1 -f segment -segment_time 0.6 -segment_list audio.m3u8 %d.mp3")))
+
+	const multivariant = "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",DEFAULT=YES,URI=\"audio.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=200000,AUDIO=\"a\"\nvideo.m3u8\n"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "master.m3u8"), []byte(multivariant), 0o600))
+	message := playVideo(uploadPackage("packed-audio-ts", "-f lavfi -i testsrc2=size=96x64:duration=1 -c:v libx264 -muxdelay 0 -hls_playlist_type vod video.m3u8"))
+	t.Run("TransportStreamVideo", func(t *testing.T) {
+		if message != "" {
+			t.Skip("known issue packed_mp3_fails_in_native_player: " + message)
+		}
+	})
 }

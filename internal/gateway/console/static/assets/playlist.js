@@ -104,7 +104,10 @@ export async function loadTracks(multivariant, signal) {
     const audio = await loadTrack(audioUri ?? variantUri, "a", [audioCodec]);
     return [{ ...audio, isPackedMp3: hasPackedMp3(audio) }];
   }
-  if (!audioUri) return [await loadTrack(variantUri, "av", [videoCodec, audioCodec])];
+  if (!audioUri) {
+    const track = await loadTrack(variantUri, "av", [videoCodec, audioCodec]);
+    return [hasPackedMp3(track) ? { ...track, objectType: "a", isPackedMp3: true } : track];
+  }
   const [video, audio] = await Promise.all([loadTrack(variantUri, "v", [videoCodec]), loadTrack(audioUri, "a", [audioCodec])]);
   // A gateway omits the CODECS of a variant with a group of packed audio, even if it has no video.
   if (hasPackedMp3(video)) return [{ ...audio, isPackedMp3: hasPackedMp3(audio) }];
