@@ -13,6 +13,7 @@ The gateway prefers a media playlist with a name such as `index.m3u8` to a neste
 
 **Test** `TestUploadRefusesEntryOfAnotherTitle` in `internal/cli`, and `TestOnlyNewPackagePrefersEntryWithoutSuffix` and `TestMediaPlaylistPrecedesANestedTrailer` in `internal/format/media`.
 `TestArchiveUploadPlaysNoOtherTitle` in `internal/cli` covers a tar archive, which the command checks like a directory.
+The bug is open for a tar archive that is sent over HTTP or through a pipe, if its nested title is not over 3 s shorter or its own playlist has another name. `TestArchivePlaysNoNestedTitle` in `internal/format/media` shows both cases.
 
 **Cost** The command reads the playlists of such a directory once more. A tar archive that is sent over HTTP or through a pipe is not checked: it follows the documented rule, and gets the warning about unreachable files.
 A gateway of v0.6.0 still chooses `master-old.m3u8`.

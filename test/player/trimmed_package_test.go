@@ -52,13 +52,17 @@ func TestLastSegmentOutlastsTheTrimOfItsEditList(t *testing.T) {
 		for _, path := range sourcePaths {
 			expected = append(expected, files[path]...)
 		}
+		var totalSeconds float64
 		for _, reference := range playlist.References {
+			totalSeconds += reference.Seconds
 			content := files[reference.Path]
 			if reference.Length > 0 {
 				content = content[reference.Offset:][:reference.Length]
 			}
 			actual = append(actual, content...)
 		}
+		expectedSeconds := map[string]float64{"": 9.7, "-single_file 1": 10.717}[options] // The durations of byte ranges include the trim.
+		require.InDelta(t, expectedSeconds, totalSeconds, 0.1, "options %q", options)
 		require.True(t, slices.Equal(expected, actual), "the audio playlist lists other bytes than the MPD with options %q", options)
 	}
 }
