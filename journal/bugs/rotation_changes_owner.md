@@ -9,6 +9,7 @@ The first `credentials token add` made `scoped-tokens` unreadable too, if the ga
 **Cause.** A command replaces the file. The new one belonged to the command's user and had no ACL, and a first one had mode 0600.
 
 **Fix.** A user other than the owner or root is refused, unless the owner can read the new file as root, through its group or as any user. The ACL is copied. A new `scoped-tokens` gets the owner, group, mode and ACL of `api-tokens`.
+A model-run check showed that the first fix took an ACL's mask for the group's permissions, with the same symptom. It now reads the group's entry.
 
 **Test.** `TestGroupMemberReplacesAFileOnlyIfItsOwnerCanStillReadIt`, `TestSecretFilesKeepTheACLOfTheTokensFile`, `TestFirstScopedTokenHasTheGroupOfTheTokensFile`.
 

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -57,7 +58,7 @@ func keepOwner(file *os.File, path string) error {
 		if info, err = os.Stat(filepath.Dir(path)); err != nil {
 			return err
 		}
-	} else if ownerID := int(info.Sys().(*syscall.Stat_t).Uid); os.Geteuid() != 0 && os.Geteuid() != ownerID && !canFormerOwnerRead(info) {
+	} else if ownerID := int(info.Sys().(*syscall.Stat_t).Uid); os.Geteuid() != 0 && os.Geteuid() != ownerID && !canFormerOwnerRead(path, info) {
 		return fmt.Errorf("user %d could no longer read the file: run the command as that user or as root", ownerID)
 	} else if info.Mode()&groupReadable != 0 {
 		groupID = int(info.Sys().(*syscall.Stat_t).Gid)
@@ -74,30 +75,53 @@ func keepOwner(file *os.File, path string) error {
 }
 
 // canFormerOwnerRead reports whether the owner of a file could read one with the same mode and group, but another owner.
-func canFormerOwnerRead(info os.FileInfo) bool {
+func canFormerOwnerRead(path string, info os.FileInfo) bool {
 	status := info.Sys().(*syscall.Stat_t)
 	if status.Uid == 0 || info.Mode()&worldReadable != 0 {
 		return true
 	}
 	owner, err := user.LookupId(strconv.Itoa(int(status.Uid)))
-	if err != nil || info.Mode()&groupReadable == 0 {
+	if err != nil || info.Mode()&groupReadable == 0 || isGroupDeniedByACL(path) {
 		return false
 	}
 	groupIDs, _ := owner.GroupIds() // After a failure, only the primary group is known.
 	return slices.Contains(append(groupIDs, owner.Gid), strconv.Itoa(int(status.Gid)))
 }
 
-// copyACL gives file the POSIX access control list of path, if that has one.
-func copyACL(file *os.File, path string) error {
-	const attribute, maxAttributeBytes = "system.posix_acl_access", 64 << 10
+// isGroupDeniedByACL is needed because the group bits in the mode of a file with an ACL are only its mask.
+func isGroupDeniedByACL(path string) bool {
+	const headerBytes, entryBytes, owningGroupTag = 4, 8, 0x04
+	acl, err := readACL(path)
+	for offset := headerBytes; offset+entryBytes <= len(acl); offset += entryBytes {
+		if binary.LittleEndian.Uint16(acl[offset:]) == owningGroupTag {
+			return binary.LittleEndian.Uint16(acl[offset+2:])&unix.R_OK == 0
+		}
+	}
+	return err != nil
+}
+
+const aclAttribute = "system.posix_acl_access"
+
+// readACL returns the POSIX access control list of path, or nil if it has none.
+func readACL(path string) ([]byte, error) {
+	const maxAttributeBytes = 64 << 10
 	value := make([]byte, maxAttributeBytes)
-	length, err := unix.Getxattr(path, attribute, value)
+	length, err := unix.Getxattr(path, aclAttribute, value)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
+		return nil, err
+	}
+	return value[:length], nil
+}
+
+// copyACL gives file the ACL of path, if that has one.
+func copyACL(file *os.File, path string) error {
+	acl, err := readACL(path)
+	if acl == nil {
 		return err
 	}
-	return unix.Fsetxattr(int(file.Fd()), attribute, value[:length], 0)
+	return unix.Fsetxattr(int(file.Fd()), aclAttribute, acl, 0)
 }
 
 // lockDirectory serializes the commands that read, edit and replace a file. The caller closes the lock.

@@ -146,6 +146,21 @@ func TestGroupMemberReplacesAFileOnlyIfItsOwnerCanStillReadIt(t *testing.T) {
 	_, err = created.RotateSecrets(SigningKeysFile, StepAdd)
 	require.NoError(t, err)
 	require.NoError(t, created.Save("."))
+
+	// The entries are user::rw-, user:5002:r--, group::--- or r--, mask::r-- and other::---.
+	for groupPermissions, isAllowed := range map[string]bool{"00": false, "04": true} {
+		acl, err := hex.DecodeString("02000000" + "01000600ffffffff" + "020004008a130000" + "0400" + groupPermissions + "00ffffffff" + "10000400ffffffff" + "20000000ffffffff")
+		require.NoError(t, errors.Join(err, syscall.Seteuid(0), os.Chown(SigningKeysFile, memberID, groupID)))
+		if err := syscall.Setxattr(SigningKeysFile, "system.posix_acl_access", acl, 0); err != nil {
+			t.Skipf("the file system has no ACLs: %v", err)
+		}
+		require.NoError(t, syscall.Seteuid(operatorID))
+		if err := writeFile(SigningKeysFile, nil); isAllowed {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "keep the owner")
+		}
+	}
 }
 
 func TestSecretFilesKeepTheACLOfTheTokensFile(t *testing.T) {
