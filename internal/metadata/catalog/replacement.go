@@ -38,7 +38,7 @@ func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 			if status.Err != nil {
 				failures = append(failures, status.Err)
 			} else if status.IsReplacement {
-				return fmt.Errorf("%w (it replaces an earlier one, because vodstore catalog init was repeated for member %q: a new cluster needs new credentials from vodstore init)", ErrTooFewNodes, status.Name)
+				return fmt.Errorf("%w (it replaces an earlier one, because vodstore catalog init was repeated for member %q: a rebuild needs the storage nodes of that catalog, so for a new cluster, start again with vodstore init and empty data directories)", ErrTooFewNodes, status.Name)
 			}
 		}
 		if 2*len(failures) < len(statuses) {
