@@ -5,6 +5,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/audit"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -20,6 +21,9 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	conditions.Add(noRedundancyCount, "video stops playing with one more failure", "videos stop playing with one more failure", critical)
 	conditions.AddNodeStates(l.describeNodes(view, report))
 	conditions.AddNodes(listBlockedDrains(view, report), "drain cannot finish", "drains cannot finish")
+	if names := listStoppedDrainedNodes(view); len(names) > markers.MaxUnreadNodes {
+		conditions.AddNodes(names, "", "drained nodes are down, and count as failed for takedowns: run vodstore node remove")
+	}
 	conditions.AddNodes(l.clocks.listSkewedNodes(), "node has a wrong clock", "nodes have a wrong clock")
 	conditions.AddNodes(l.peers.listGatewaysWithSecretsError(), "gateway cannot reload its secrets", "gateways cannot reload their secrets")
 	conditions.Add(durability.DegradedVideos-durability.UnreadableVideos-noRedundancyCount, "video lacks fragments", "videos lack fragments", warning)
@@ -49,6 +53,15 @@ func (l *leader) describeDisconnection(view *health.View) api.Condition {
 		condition.Level = api.HealthCritical
 	}
 	return condition
+}
+
+func listStoppedDrainedNodes(view *health.View) (names []string) {
+	for _, server := range view.Registered {
+		if server.Mode == cluster.ModeDrained && !server.IsUnlisted && !server.IsAvailable() {
+			names = append(names, server.Name)
+		}
+	}
+	return names
 }
 
 func listBlockedDrains(view *health.View, report *audit.Report) (names []string) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -159,4 +160,26 @@ func TestAuditCountsAbsentFilesOfANewVideoWithConfirmedDamage(t *testing.T) {
 	// A node that loses a file starts a new session, which invalidates the results of earlier checks.
 	require.Equal(t, 5, term.repairer.StartScan(view, nil).Visit(c.getPlacement(lost), lost.Homes[:5], nil))
 	require.Equal(t, []string{"lost"}, term.repairer.GetDurability().UnreadableVideoIDs)
+}
+
+func TestHealthNamesStoppedDrainedNodesThatCanBreakAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 17, 1)
+	stoppedIDs := []video.NodeID{13, 14, 15, 16, 17}
+	for _, id := range stoppedIDs {
+		_, err := c.catalog.UpdateNode(t.Context(), c.getNode(id).Name, func(stored *cluster.Node) error {
+			stored.Mode = cluster.ModeDrained
+			return nil
+		})
+		require.NoError(t, err)
+	}
+	term, _ := c.startLeader()
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, term.getStatus().Health.Conditions) })
+	c.setDown(true, stoppedIDs...)
+	c.waitUntil(func(t *assert.CollectT) {
+		conditions := term.getStatus().Health.Conditions
+		require.Len(t, conditions, 1)
+		require.Contains(t, conditions[0].Message, "vodstore node remove")
+		require.Len(t, conditions[0].Nodes, len(stoppedIDs))
+	})
 }

@@ -30,3 +30,6 @@ A drained node that is stopped counts as unreachable until `node remove`, for re
 **What failed.** No rule covers any number of unreported removals. The controller cannot tell dead nodes from nodes that are cut off with a gateway, and that gateway cannot tell the cut from an outage of metadata.
 Either deletes never succeed again after 28 nodes of a range have died, or streams end in a long outage. Bounding that by time needs a tombstone for each removed node,
 during which deletes get 503 without a remedy, and a gateway that distrusts its registry after the same time. That was not built.
+
+**Check of the fix.** A model-run check stopped 30 drained nodes of 43: deletes took effect but got 503, while health was `ok`.
+Health now warns from 5 such nodes (`TestHealthNamesStoppedDrainedNodesThatCanBreakAQuorum`).
