@@ -219,6 +219,12 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		if roster.LastAssignedNodeID, err = p.Catalog.GetLastNodeID(ctx); err != nil {
 			return err
 		}
+		// A successor may have published nodes that view lacks and LastAssignedNodeID includes, which would count as removed.
+		if fence, err := p.Catalog.GetFence(ctx); err != nil {
+			return err
+		} else if p.Fleet.GetFence().Precedes(fence) {
+			return catalog.ErrDeposed
+		}
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
 	}
 	return nil
