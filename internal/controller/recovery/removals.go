@@ -23,12 +23,17 @@ func PublishRemovals(ctx context.Context, store *catalog.Catalog, fleet *health.
 	if err != nil || len(byID) == 0 {
 		return nil, err
 	}
+	// The gateway of a takedown may have stored no markers. A rebuild that finds the removal must also find its notice.
+	notices, err := store.ListNoticeMarkers(ctx, shardIndex, func(id string) bool { return byID[id] != nil })
+	if err != nil {
+		return nil, err
+	}
 	// The next nodes on the ring replace witnesses that are down, which the Publisher serves when they return.
 	view := fleet.GetView()
 	ring := markers.NewRing(slices.DeleteFunc(view.ListNodes(), func(node cluster.Node) bool { return !view.Get(node.ID).IsAvailable() }))
 	sender := &markerSender{fleet: fleet, timeout: removalTimeout, hasNewRemovals: true}
 	for id, removal := range byID {
-		sender.add(ctx, ring.ListWitnesses(id), slices.Concat(removal.Successor, removal.Removed))
+		sender.add(ctx, ring.ListWitnesses(id), slices.Concat(notices[id], removal.Successor, removal.Removed))
 	}
 	sender.flush(ctx)
 	isRemoved, limit := map[video.Version]bool{}, store.GetRosterLimit()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -31,6 +32,7 @@ type videoDelete struct {
 	isDuringRebuild bool
 	retired         *video.Record
 	marker          video.Marker
+	preparedAt      time.Time
 }
 
 func (d *videoDelete) runDelete(ctx context.Context) error {
@@ -47,8 +49,13 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 	if err == nil && d.isDuringRebuild { // The rebuild may have yet to find a later version.
 		err = d.rewriteMarkers(ctx, d.id)
 	}
-	ctx = context.WithoutCancel(ctx)
-	return cmp.Or(err, d.purgeDeletedVersions(ctx, d.id, d.needsNotices()), d.removeOrphanedPremiere(ctx, d.id, true))
+	completionContext := context.WithoutCancel(ctx)
+	err = cmp.Or(err, d.purgeDeletedVersions(completionContext, d.id, d.needsNotices()), d.removeOrphanedPremiere(completionContext, d.id, true))
+	// FinishDeletes, which writes no markers, may have purged the retained versions. The margin is for the controller's clock.
+	if err == nil && d.Now().Sub(d.preparedAt) > unfinishedDeleteDelay*3/4 {
+		return d.rewriteNoticeMarkers(ctx, d.id)
+	}
+	return err
 }
 
 // completeDelete removes the retained versions and the premiere of a deleted video. It is idempotent.
@@ -70,7 +77,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.retired = current.record
+	d.retired, d.preparedAt = current.record, now
 	if err := d.precondition.Check(d.retired); err != nil {
 		return nil, err
 	}

@@ -47,22 +47,27 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 }
 
 // rewriteNoticeMarkers writes the markers of the undelivered notices of id, unless the write of ctx is no repetition.
-// It scans all notices of the shard, because their keys have no video ID.
 func (c *Catalog) rewriteNoticeMarkers(ctx context.Context, id string) error {
 	if current := getHistory(ctx); !c.needsNotices() || current != nil && current.hasChangedVideo {
 		return nil
 	}
-	batch := MarkerBatch{VideoID: id}
-	err := scanValues(SkipUndecodableKeys(ctx, func(*DecodeError) {}), c.getShard(id), purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
-		if notice.Reference.ID == id {
-			batch.Markers = append(batch.Markers, notice.listMarkers(false)...)
-		}
-		return nil
-	})
+	byID, err := c.ListNoticeMarkers(ctx, c.GetShardIndex(id), func(noticeVideoID string) bool { return noticeVideoID == id })
 	if err != nil {
 		return err
 	}
-	return c.writeMarkers(ctx, batch)
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: byID[id]})
+}
+
+// ListNoticeMarkers returns, by video ID, the markers of the undelivered notices of the selected videos.
+// It scans all notices of the shard, because their keys have no video ID.
+func (c *Catalog) ListNoticeMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool) (map[string][]video.Marker, error) {
+	byID := map[string][]video.Marker{}
+	return byID, scanValues(SkipUndecodableKeys(ctx, func(*DecodeError) {}), c.shards[shardIndex], purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
+		if id := notice.Reference.ID; isSelected(id) {
+			byID[id] = append(byID[id], notice.listMarkers(false)...)
+		}
+		return nil
+	})
 }
 
 // dropCheckpointedChanges returns the highest revision of the state's removals and patterns.
