@@ -13,6 +13,11 @@ A rebuild lists every node that a roster has, so each incarnation begins without
 **Test.** `TestRebuildAwaitsTheNodesThatReturnedAfterARestoredSnapshot` and `TestOutdatedRosterRemovesNoNameFromMemory` failed before.
 As an expected failure, the first had built its snapshot separately, without any return. It now restores a real snapshot, in six histories.
 
+**Independent check** by a model. The replaced test still failed, and its history is real: a controller of v0.6.0 records no return. With an upgrade between the return and the restore, 20 of 65 videos got 404 on separate processes.
+The first upgraded leader of an incarnation now records a random entry for all earlier returns, and a storage node keeps all names if the sender lacks it. The replaced test is back as `TestRebuildAwaitsTheNodesThatReturnedBeforeTheUpgrade`.
+
+**Still open** if a controller of v0.6.0 leads again between the snapshot and the return, after an upgraded one. `TestRebuildAwaitsTheNodesThatReturnedBetweenTwoUpgradedLeaders` is an expected failure. An entry for each election would grow every roster without a limit.
+
 **Cost.** One more read in each of the publisher's checks, and about 25 bytes in the catalog and in each roster for each return. The controller and the storage nodes must be upgraded.
 If the clocks stepped back, a lost node can know a higher incarnation than the catalog. Its roster then keeps removed nodes, and the next rebuild counts them as unread.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -207,6 +208,9 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		if server.IsUnlisted && !slices.Contains(roster.Returns, newNodeReturn(server)) || !hasReturned && slices.Contains(state.LostNodes, server.ID) {
 			newReturns = append(newReturns, newNodeReturn(server))
 		}
+	}
+	if len(view.Registered) > 0 && !slices.ContainsFunc(roster.Returns, func(entry cluster.NodeReturn) bool { return entry.ID == cluster.UnrecordedReturnsID }) {
+		newReturns = append(newReturns, cluster.NodeReturn{ID: cluster.UnrecordedReturnsID, Revision: rand.Int64()})
 	}
 	if len(newReturns) > 0 {
 		// After a failure, as in a full shard, the nodes keep IsUnlisted, and markers are still published.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,4 +92,40 @@ func TestRebuildAwaitsTheNodesThatReturnedAfterARestoredSnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A controller of v0.6.0 has recorded no return.
+func TestRebuildAwaitsTheNodesThatReturnedBeforeTheUpgrade(t *testing.T) {
+	const firstReturnedNode = 13
+	var isWaiting bool
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.uploadVideo("pilot", firstReturnedNode, 0)
+		f.startEmptyCatalog()
+		for _, node := range f.registered { // The snapshot has assigned every ID, and precedes the return of the removed nodes.
+			node.ID = 0
+			registered, _, err := f.catalog.RegisterNode(f.Context(), node)
+			require.NoError(f, err)
+			if registered.ID >= firstReturnedNode {
+				f.removeNode(registered.ID)
+			}
+		}
+		f.publishMarkers()
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		f.setDownNodes(firstReturnedNode, nodeCount)
+		isWaiting = f.runRebuilder() != nil
+	})
+	require.True(t, isWaiting, "the rebuild has ended without the homes of an acknowledged upload")
+}
+
+func TestPublisherLeavesAReplacedCatalogEmpty(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		backup, publisher := f.writeBackup(), &Publisher{Fleet: f.pollFleet(), Logger: discardLogger}
+		view := publisher.Fleet.GetView()
+		f.startEmptyCatalog()
+		publisher.Catalog = f.catalog
+		require.NoError(f, publisher.updateRoster(f.Context(), view))
+		_, err := f.catalog.RestoreBackup(f.Context(), "cluster", bytes.NewReader(backup))
+		require.NoError(f, err)
+	})
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -51,6 +52,10 @@ func (c *Catalog) AddNodeReturns(ctx context.Context, incarnation uint64, added 
 		if err != nil || len(missing) == 0 {
 			return nil, err
 		}
-		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpPut(key, encodeValue(append(stored, missing...)))}}, nil
+		_, registryRevision, err := c.shards[0].readRawValue(ctx, registryKey)
+		if err != nil || registryRevision == 0 { // A restore refuses a replaced catalog that has key.
+			return nil, cmp.Or(err, ErrTooFewNodes)
+		}
+		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision), clientv3.Compare(clientv3.ModRevision(registryKey), ">", 0)}, operations: []clientv3.Op{clientv3.OpPut(key, encodeValue(append(stored, missing...)))}}, nil
 	})
 }

@@ -38,6 +38,9 @@ type NodeReturn struct {
 	Revision int64
 }
 
+// UnrecordedReturnsID is the ID of a NodeReturn with a random Revision. It stands for all earlier returns, which a controller of v0.6.0 did not record.
+const UnrecordedReturnsID video.NodeID = 0
+
 // GetRebuiltIncarnation returns 0 for a roster without one.
 func (r *Roster) GetRebuiltIncarnation() uint64 { return *cmp.Or(r.RebuiltIncarnation, new(uint64)) }
 

@@ -53,7 +53,7 @@ func mergeMembership(sent, stored *cluster.Roster, sentIncarnation uint64) clust
 		}
 	}
 	for id, name := range stored.Names {
-		if sentIncarnation < storedIncarnation || hasUnknownReturn[id] || sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
+		if sentIncarnation < storedIncarnation || hasUnknownReturn[id] || hasUnknownReturn[cluster.UnrecordedReturnsID] || sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
 			merged.Names[id] = name
 		}
 	}
