@@ -10,7 +10,8 @@ The first `credentials token add` made `scoped-tokens` unreadable too, if the ga
 
 **Fix.** A user other than the owner or root is refused, unless the owner can read the new file as root, through its group or as any user. The ACL is copied. A new `scoped-tokens` gets the owner, group, mode and ACL of `api-tokens`.
 A model-run check showed that the first fix took an ACL's mask for the group's permissions, with the same symptom. It now reads the group's entry.
+A symbolic link was replaced too, so a gateway that read its target kept the retired token. The target is now replaced. Commands in different directories that link to one file share no lock.
 
-**Test.** `TestGroupMemberReplacesAFileOnlyIfItsOwnerCanStillReadIt`, `TestSecretFilesKeepTheACLOfTheTokensFile`, `TestFirstScopedTokenHasTheGroupOfTheTokensFile`.
+**Test.** `TestGroupMemberReplacesAFileOnlyIfItsOwnerCanStillReadIt`, `TestSecretFilesKeepTheACLOfTheTokensFile`, `TestFirstScopedTokenHasTheGroupOfTheTokensFile`, `TestReplacementOfALinkedSecretReachesItsTarget`.
 
 **Cost.** The static binary finds the owner's groups only in `/etc/passwd` and `/etc/group`. For an owner from a directory service, run the command as that user or as root.
