@@ -16,6 +16,9 @@ import (
 // maxStoredHiddenBytes bounds the list of hidden files in a receipt.
 const maxStoredHiddenBytes = 64 << 10
 
+// maxExclusionMatchCount bounds the product of a version's files and wildcard exclusions to about 1 s of matching.
+const maxExclusionMatchCount = 1_000_000
+
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var body api.PublicPatterns
 	selected, err := readPatterns(writer, request, &body, &body.Patterns, video.ParsePublicFiles)
@@ -47,13 +50,22 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 	return writeJSON(writer, http.StatusOK, result)
 }
 
-// listFilesForTakedown is listFiles, but fails if version has more wildcard exclusions than one list may have.
-// Matching every file against them can take minutes, and a takedown also works without the files.
+// exceedsMatchLimit reports whether a takedown must not match the files against the exclusions of stored patterns.
+func (f *packageFiles) exceedsMatchLimit(stored []string) bool {
+	count := video.CountWildcardExclusions(stored)
+	return count > video.MaxWildcardPatternCount && len(f.unreferenced)+len(f.referenced) > maxExclusionMatchCount/count
+}
+
+// listFilesForTakedown is listFiles, but fails if exceedsMatchLimit is true for version.
+// Matching every file can then take minutes, and a takedown also works without the files.
 func (l *fileLister) listFilesForTakedown(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
-	if count := video.CountWildcardExclusions(version.Patterns); count > video.MaxWildcardPatternCount && l.canExclude {
-		return nil, fmt.Errorf("version %s has %d exclusions with wildcards, expected at most %d", version.Record.Version, count, video.MaxWildcardPatternCount)
+	files, err := l.readVersionFiles(ctx, version)
+	if err != nil {
+		return nil, err
+	} else if l.canExclude && files.exceedsMatchLimit(version.Patterns) {
+		return nil, fmt.Errorf("version %s has over %d pairs of a file and a wildcard exclusion", version.Record.Version, maxExclusionMatchCount)
 	}
-	return l.listFiles(ctx, version)
+	return files, files.applyPatterns(version.Patterns)
 }
 
 // hideInVersions replaces the patterns of versions so that they omit the files of patterns, which selected has parsed.

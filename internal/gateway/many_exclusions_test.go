@@ -11,14 +11,41 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-func TestTakedownsMatchNoFileAgainstManyExclusions(t *testing.T) {
-	stored := []string{"poster.jpg", "secret.jpg", "still-*"}
-	for index := range video.MaxWildcardPatternCount + 1 {
-		stored = video.ExcludePatterns(stored, []string{fmt.Sprintf("still-%d.*", index)})
+func addWildcardExclusions(stored []string, count int) []string {
+	var excluded []string
+	for index := range count {
+		excluded = append(excluded, fmt.Sprintf("still-%d.*", index))
 	}
+	return video.ExcludePatterns(stored, excluded)
+}
+
+func TestTakedownsOfFewFilesStayExactWithManyExclusions(t *testing.T) {
+	files := &packageFiles{unreferenced: []api.UnreferencedFile{{Path: "poster.jpg"}, {Path: "secret.jpg"}, {Path: "still-7.jpg"}}}
+	lister := &fileLister{canExclude: true, filesByVersion: map[video.Version]*packageFiles{{}: files}}
+	version := catalog.VersionPatterns{Record: &video.Record{}, Patterns: addWildcardExclusions([]string{"*"}, 120)}
+	patterns := []string{"poster.jpg"}
+	selected, err := video.ParsePublicFiles(patterns)
+	require.NoError(t, err)
+	t.Run("hide", func(t *testing.T) {
+		result, err := hideInVersions(t.Context(), lister, []catalog.VersionPatterns{version}, patterns, selected)
+		require.NoError(t, err)
+		require.Equal(t, api.HiddenFiles{Hidden: []api.UnreferencedFile{{Path: "poster.jpg"}}}, result)
+	})
+	t.Run("replace", func(t *testing.T) {
+		versions := []catalog.VersionPatterns{version, version}
+		require.NoError(t, withdrawFromRetained(t.Context(), lister, versions, selected))
+		require.Equal(t, patterns, versions[1].Patterns)
+	})
+}
+
+func TestTakedownsMatchNoFileAgainstManyExclusions(t *testing.T) {
+	stored := addWildcardExclusions([]string{"poster.jpg", "secret.jpg", "still-*"}, 10_000)
 	for operation, patterns := range map[string][]string{"hide": {"secret.jpg"}, "replace": {"poster.jpg", "still-*"}} {
 		t.Run(operation, func(t *testing.T) {
 			files := &packageFiles{unreferenced: []api.UnreferencedFile{{Path: "poster.jpg"}, {Path: "secret.jpg"}, {Path: "still-7.jpg"}}}
+			for index := range 100 {
+				files.unreferenced = append(files.unreferenced, api.UnreferencedFile{Path: fmt.Sprintf("still-0.%d", index)})
+			}
 			lister := &fileLister{canExclude: true, filesByVersion: map[video.Version]*packageFiles{{}: files}}
 			versions := []catalog.VersionPatterns{{Record: &video.Record{}, Patterns: stored}, {Record: &video.Record{}, Patterns: stored}}
 			selected, err := video.ParsePublicFiles(patterns)

@@ -188,6 +188,15 @@ func (l *fileLister) encodePublicFiles(files *packageFiles) (patterns []string, 
 
 // listFiles returns no files for a version that has been removed.
 func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
+	files, err := l.readVersionFiles(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return files, files.applyPatterns(version.Patterns)
+}
+
+// readVersionFiles is listFiles, but does not set Public of the files.
+func (l *fileLister) readVersionFiles(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
 	files, found := l.filesByVersion[version.Record.Version]
 	if !found {
 		ctx, cancel := context.WithDeadline(ctx, l.deadline)
@@ -203,5 +212,5 @@ func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatt
 		}
 		l.filesByVersion[version.Record.Version] = files
 	}
-	return files, files.applyPatterns(version.Patterns)
+	return files, nil
 }

@@ -136,7 +136,7 @@ func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []ca
 		if version.IsExplicit = true; len(version.Patterns) == 0 {
 			continue
 		}
-		if files, err := lister.listFilesForTakedown(ctx, version); err != nil {
+		if files, err := lister.listFilesForTakedown(ctx, version); err != nil || !coversAllPaths && files.exceedsMatchLimit(versions[0].Patterns) {
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
 		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 {
 			version.Patterns, _ = lister.encodePublicFiles(files) // Inexact patterns hide more files.

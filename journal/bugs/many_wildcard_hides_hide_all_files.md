@@ -20,7 +20,7 @@ Over 512 KiB of exclusions still hide every file of the version, because its pat
 
 **What failed.** Not built: raising the order of unchanged patterns would override a later hide that only lost nodes know.
 
-At first a later hide matched every file against all exclusions. With 25,000 exclusions and 5,000 files it got no response in 90 s. Beyond 100 wildcard exclusions, a hide or a new list now treats
+At first a later hide matched every file against all exclusions. With 25,000 exclusions and 5,000 files it got no response in 90 s. Beyond 100 wildcard exclusions and [a million matches](many_exclusions_make_takedowns_inexact.md), a hide or a new list now treats
 the version like an unreadable one, and a hide returns `"unlisted": true` (`TestTakedownsMatchNoFileAgainstManyExclusions`). Listing its files or adding public ones stays that slow until its list is replaced.
 
 A gateway of v0.6.0 that registers only after a rebuild without a backup cannot parse these patterns. It answers 500 to file links, hides and lists of that video, and serves no hidden file. Upgraded gateways are unaffected.
