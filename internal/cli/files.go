@@ -189,10 +189,13 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 			}
 			changed, isUnlisted = append(changed, result.Hidden...), isUnlisted || result.Unlisted
 		}
+		required := c.Change.listRequiredPatterns(patterns)
 		if isUnlisted {
+			if err := hideOtherNormalForms(ctx, connection, id, required); err != nil {
+				return nil, err
+			}
 			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt\n", id)
 		}
-		required := c.Change.listRequiredPatterns(patterns)
 		if isUnlisted || len(required) == 0 && (len(changed) == 0 || !c.Change.Selection.JSON) {
 			return &api.PublicFiles{VideoID: id, Unreferenced: changed}, nil
 		}
@@ -223,6 +226,32 @@ func listUnmatchedPatterns(patterns []string, files []api.UnreferencedFile) []st
 	})
 }
 
+// listOtherNormalForms returns patterns in the Unicode normalization forms that they do not have.
+func listOtherNormalForms(patterns []string) (otherForms []string) {
+	for _, pattern := range patterns {
+		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+			if !form.IsNormalString(pattern) {
+				otherForms = append(otherForms, form.String(pattern))
+			}
+		}
+	}
+	return addLiteralPatterns(otherForms)
+}
+
+// hideOtherNormalForms is for patterns that cannot be compared with the stored paths.
+func hideOtherNormalForms(ctx context.Context, connection *client.Client, id string, patterns []string) error {
+	otherForms := slices.DeleteFunc(listOtherNormalForms(patterns), func(pattern string) bool {
+		_, err := video.ParsePublicFiles([]string{pattern}) // NFD may exceed the length limit.
+		return err != nil
+	})
+	for batch := range slices.Chunk(otherForms, patternBatchSize) {
+		if _, err := connection.HideFilesWithResult(ctx, id, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // resolveUnmatchedPatterns fails unless patterns may name files of another version, as when a hide is repeated.
 // Those files cannot be listed, so it hides them in both Unicode normalization forms.
 // It also fails for a pattern that resembles a file that is still public.
@@ -236,20 +265,14 @@ func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id
 			return fmt.Errorf("%+q matches no unreferenced file; the files that do match are hidden, and 'vodstore files list --public' shows the rest", patterns[0])
 		}
 	}
-	var otherForms []string
 	for _, pattern := range patterns {
 		fmt.Fprintf(os.Stderr, "warning: %s: %+q matches no unreferenced file of the current version\n", id, pattern)
-		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
-			if !form.IsNormalString(pattern) {
-				otherForms = append(otherForms, form.String(pattern))
-			}
-		}
 	}
 	isPublic := map[string]bool{}
 	for _, file := range files.Unreferenced {
 		isPublic[file.Path] = file.Public
 	}
-	for batch := range slices.Chunk(addLiteralPatterns(otherForms), patternBatchSize) {
+	for batch := range slices.Chunk(listOtherNormalForms(patterns), patternBatchSize) {
 		result, err := connection.HideFilesWithResult(ctx, id, batch)
 		if err != nil {
 			return err

@@ -43,7 +43,7 @@ func TestHideFailsForUnmatchedPath(t *testing.T) {
 }
 
 func TestHideAcceptsPathOfAnotherVersion(t *testing.T) {
-	for name, body := range map[string]string{"retained": `{"versions": [{}, {}]}`, "expired": `{"has_predecessor": true, "versions": [{}]}`} {
+	for name, body := range map[string]string{"retained": `{"versions": [{}, {}]}`, "expired": `{"has_predecessor": true, "versions": [{}]}`, "unlisted": `{"unlisted": true}`} {
 		t.Run(name, func(t *testing.T) {
 			var hiddenPatterns []string
 			gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
