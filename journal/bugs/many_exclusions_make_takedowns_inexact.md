@@ -11,4 +11,4 @@ A new list also withdrew files that it named from the retained version, so they 
 
 **Test.** `TestTakedownsOfFewFilesStayExactWithManyExclusions`.
 
-**Cost.** Up to a million matches for each version. Above the limit, as for an unreadable version, a new list can still withdraw too much, and `files hide` [detects no misspelling](unlisted_hide_misses_other_normalization.md).
+**Cost.** Up to a million matches for each version. Above the limit, as for an unreadable version, a new list can still withdraw too much (expected failure `TestListOfManyFilesStaysExactWithManyExclusions`), and `files hide` [detects no misspelling](unlisted_hide_misses_other_normalization.md).
