@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -13,21 +14,24 @@ type LinkCommand struct {
 	ID         string        `arg:"" help:"Video ID."`
 	DASH       bool          `name:"dash" xor:"type" help:"Link to the MPD instead of the HLS playlist."`
 	MP4        bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
-	File       string        `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
+	File       *string       `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
 	Lifetime   time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
 	Connection `embed:""`
 }
 
 // Run prints a signed URL.
 func (c *LinkCommand) Run(ctx context.Context, connection *client.Client) error {
-	options := client.LinkOptions{File: c.File, Lifetime: c.Lifetime}
+	options := client.LinkOptions{Lifetime: c.Lifetime}
 	switch {
 	case c.DASH:
 		options.Type = api.LinkDASH
 	case c.MP4:
 		options.Type = api.LinkMP4
-	case c.File != "":
-		options.Type = api.LinkFile
+	case c.File != nil:
+		if *c.File == "" {
+			return errors.New("--file is empty: expected the path of a public file, such as poster.jpg")
+		}
+		options.Type, options.File = api.LinkFile, *c.File
 	}
 	link, err := connection.GetLink(ctx, c.ID, options)
 	if err != nil {
