@@ -96,7 +96,8 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			writeProblem(writer, api.NewProblem(http.StatusServiceUnavailable, "the upload is being stored"))
 			return
 		}
-		if request.Method == http.MethodDelete && request.Header.Get("Tus-Resumable") == "1.0.0" {
+		isDelete := request.Method == http.MethodDelete || request.Method == http.MethodPost && request.Header.Get("X-Http-Method-Override") == http.MethodDelete
+		if isDelete && request.Header.Get("Tus-Resumable") == "1.0.0" {
 			uploads.ingests.cancelIngest(adapter.uploadID)
 		}
 		if isChunk(request) {
