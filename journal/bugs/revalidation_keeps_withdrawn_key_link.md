@@ -10,4 +10,4 @@
 
 **Test.** `TestHides/ReferencedKey` in `test/operations`.
 
-**Cost.** A gateway's first revalidation of a version reads its playlists, unless a pattern is the file's exact path, which costs a second read of the catalog instead. nginx's check of an open response passes if the manifest takes over 750 ms to read.
+**Cost.** A gateway's first revalidation of a version reads its playlists, unless a pattern is the file's exact path, which costs a second read of the catalog instead. See also `slow_manifest_keeps_open_key_response`.

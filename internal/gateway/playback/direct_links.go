@@ -146,13 +146,22 @@ func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entity
 	if err := s.checkFileIsPublic(ctx, placement, link.name); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, openResponseReadTimeout)
-	defer cancel()
-	// Slow disks must not end the response of an unreferenced file.
-	if problem, found := errors.AsType[*api.Problem](s.checkUnopenedFile(ctx, placement, link.name)); found && problem.Status == http.StatusNotFound {
-		return problem
+	// A slow read outlasts the request, so that the next check finds its result.
+	result := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+		defer cancel()
+		result <- s.checkUnopenedFile(ctx, placement, link.name)
+	}()
+	select {
+	case err = <-result:
+	case <-time.After(openResponseReadTimeout):
+		err = context.DeadlineExceeded
 	}
-	return nil
+	if _, isProblem := errors.AsType[*api.Problem](err); err == nil || isProblem {
+		return err
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, "the playlists of video %q, which may reference the file %.200q, are unavailable", link.id, link.name)
 }
 
 // setFileCacheControl lets no cache keep a response beyond remaining, the lifetime of its link.

@@ -12,7 +12,10 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
@@ -35,6 +38,22 @@ func requestLink(server *Server, method, linkPath, headerName string, record *vi
 	recorder, request := httptest.NewRecorder(), httptest.NewRequest(method, linkPath, nil)
 	request.Header.Set(headerName, record.Version.FormatEntityTag())
 	return recorder, server.serveDirectLink(recorder, request)
+}
+
+func TestOpenResponseIsNotApprovedWithoutManifest(t *testing.T) {
+	credentials := transporttest.CreateCredentials(t)
+	synctest.Test(t, func(t *testing.T) {
+		server, reader := newLinkServer(t), fetch.NewReader(fetch.Config{Credentials: credentials})
+		defer reader.Close()
+		server.Versions = versions.NewTable(server.Catalog, reader, 1<<20, nil)
+		record := commitPublicVersion(t, server)
+		require.NoError(t, server.Catalog.SetPublicPatterns(t.Context(), "film", video.Precondition{}, []string{"*"}))
+		_, err := requestLink(server, http.MethodHead, server.signFilePath(record, "content.key", time.Time{}), openResponseHeader, record)
+		time.Sleep(2 * time.Minute) // The read outlasts the request.
+		var problem *api.Problem
+		require.ErrorAs(t, err, &problem)
+		require.Equal(t, http.StatusServiceUnavailable, problem.Status)
+	})
 }
 
 func TestOnlyTakedownEndsOpenFileLink(t *testing.T) {
