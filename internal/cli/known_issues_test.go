@@ -18,6 +18,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
 )
 
 const oneSegmentPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
@@ -52,4 +53,17 @@ func captureUpload(t *testing.T, command *UploadCommand) (body []byte, patterns 
 	err = command.Run(t.Context(), connection)
 	gateway.Close() // It waits for the handler.
 	return body, patterns, err
+}
+
+func TestDryRunAcceptsSecondKeyAfterDamagedKey(t *testing.T) {
+	run := &importer{claims: newIDClaims()}
+	predictResult := func(size int64) error {
+		_, err := (&titleImport{importer: run, title: &discovery.Title{ID: "film", Members: []discovery.Member{{File: discovery.File{Size: size}}}}}).predictResult()
+		return err
+	}
+	_ = predictResult(1) // No video has 1 byte, so a real run fails this key and stores the next.
+	if err := predictResult(5000); err != nil {
+		require.ErrorContains(t, err, "another key of this import")
+		t.Skipf("known issue dry_run_fails_identical_source: %v", err)
+	}
 }

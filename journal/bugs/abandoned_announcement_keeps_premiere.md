@@ -8,7 +8,7 @@
 
 **Fix.** The controller repeats that check for each announcement that it reads.
 
-**Test.** `TestPremiereLoaderRemovesThePremiereOfAnAbandonedAnnouncement`.
+**Test.** `TestPremiereLoaderRemovesThePremiereOfAnAbandonedAnnouncement`. `TestAbandonedAnnouncementIsRemovedAfterFailover` is the expected failure of the open case.
 
 **Cost.** Two reads for each announcement, for at most 100 a second. A controller that fails between reading an announcement and checking it leaves the premiere until it expires.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The dry run reports `compare` with a reason, unless the sizes differ.
 
-**Test.** `TestDryRunComparesAnotherKeyThatMayHaveTheStoredContent`.
+**Test.** `TestDryRunComparesAnotherKeyThatMayHaveTheStoredContent`. `TestDryRunAcceptsSecondKeyAfterDamagedKey` is the expected failure of the open case.
 
 **Cost.** Some real collisions no longer fail a dry run. It reads no content, so it still fails the second of two new keys with one ID, even if they are equal or the first is damaged, and it ignores a `Content-Encoding`.
