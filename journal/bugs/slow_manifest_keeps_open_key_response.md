@@ -10,4 +10,4 @@
 
 **Test.** `TestOpenResponseIsNotApprovedWithoutManifest`.
 
-**Cost.** nginx ends the open response of a file without an exact pattern, if the gateways cannot read the version's playlists for about 4 s and have not read them before.
+**Cost.** nginx ends the open response of a file without an exact pattern, if two consecutive checks find the version's playlists unread. With several gateways, [a read of 750 ms suffices](cold_gateways_end_open_response.md).

@@ -59,3 +59,4 @@ The seed failed in the same way on `1e4ece2`, on 4 cores, with the status sample
 The two late injections had damaged 1,339 and 621 copies. Their remainders fell at every sample, to 30 and 48 at 179 s.
 The backlog reached 3,072 copies, and the cores repaired about 30 a second. An injection damages a whole node, and the library grows throughout a run, so a long run needs more cores.
 The samples also showed [audit_reports_new_video_unreadable](audit_reports_new_video_unreadable.md).
+On 9 cores, the unchanged test passed with that seed on `5dd019f`.
