@@ -12,3 +12,6 @@ Similarly, an acknowledged delete whose markers took 3.5 s lost the `version_pur
 **Tests.** `TestPublishedRemovalKeepsItsPurgeNotice`, `TestSlowDeleteMarksTheNoticesOfTheController`.
 
 **Cost.** Each batch of removals, and each such delete with a purge hook, scans its shard's undelivered notices.
+
+**A mutant survived the fix.** The schedule `takedowns-on-removed-nodes` detected `markers-leave-with-drained-nodes` only by a missing purge event, whose marker garbage collection now writes too.
+That schedule remains. The mutant uses `collected-takedowns-on-removed-nodes`, which replaces the fleet after the collection.

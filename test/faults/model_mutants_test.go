@@ -19,7 +19,7 @@ var modelMutants = []mutant{
 		"survey := surveys[id]\n", "survey := surveys[id]\nif !slices.ContainsFunc(registered, func(node cluster.Node) bool { return node.ID == id }) { continue }\n"),
 	newModelMutant("earlier-patterns-win", "hiding-while-a-node-returns", "controller/recovery/evidence.go",
 		"cmp.Compare(next.Order, last.Order)", "cmp.Compare(last.Order, next.Order)"),
-	newModelMutant("markers-leave-with-drained-nodes", "takedowns-on-removed-nodes", "controller/recovery/publisher.go",
+	newModelMutant("markers-leave-with-drained-nodes", "collected-takedowns-on-removed-nodes", "controller/recovery/publisher.go",
 		"sender.add(ctx, listTargets(id), added)", ""),
 	newModelMutant("acknowledgement-without-markers", "delete-while-all-nodes-are-down", "fragment/markers/markers.go",
 		"storedCount <= MaxUnreadNodes", "false"),
