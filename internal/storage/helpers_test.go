@@ -118,6 +118,16 @@ func (n *testNode) listFiles(t testing.TB, prefix string) (paths []string) {
 	return paths
 }
 
+// setCopiesHook applies hook to the copies only. Background tasks measure the space and use the other files at any time.
+func (n *testNode) setCopiesHook(hook faultfs.Hook) {
+	n.fileSystem.SetHook(func(call, path string) error {
+		if call == "GetSpace" || !strings.HasPrefix(path, dataDirectory+"/copies") {
+			return nil
+		}
+		return hook(call, path)
+	})
+}
+
 // corruptCopy changes a byte of the copy's first block.
 func (n *testNode) corruptCopy(t testing.TB, key video.CopyKey) {
 	require.NoError(t, n.fileSystem.EditFile(n.listFiles(t, key.String())[0], func(content []byte) []byte {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -128,10 +127,7 @@ func TestCrashAndErrorAtEveryStepOfAPullAndAnUpload(t *testing.T) {
 			var mutex sync.Mutex
 			var crashes []*faultfs.FileSystem
 			step.Store(0)
-			c.target.fileSystem.SetHook(func(call, path string) error {
-				if call == "GetSpace" || strings.Contains(path, "probe") {
-					return nil
-				}
+			c.target.setCopiesHook(func(_, _ string) error {
 				mutex.Lock()
 				defer mutex.Unlock()
 				crashes = append(crashes, c.target.fileSystem.Crash(faultfs.LoseEverything), c.target.fileSystem.Crash(faultfs.LoseContent))

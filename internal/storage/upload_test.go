@@ -50,7 +50,7 @@ func TestFirstBlocksOfAnOlderUploadAreWrittenFirst(t *testing.T) {
 	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
 	var mutex sync.Mutex
 	var paths []string
-	target.fileSystem.SetHook(func(call, path string) error {
+	target.setCopiesHook(func(call, path string) error {
 		if mutex.Lock(); call == "WriteAt" {
 			paths = append(paths, path)
 		}

@@ -65,3 +65,16 @@ On 9 cores, the unchanged test passed with that seed on `5dd019f`.
 
 **Open.** With all packages' tests on 11 cores, it failed once: an authorization got 503 while the stream's owner was paused.
 By reading, a gateway that waits for the owner has half of its 1.25 s left to open the version, and otherwise refuses. The test is unchanged.
+
+## A background write consumed an injected error
+
+**Symptom.** CI failed on `b5a60aeb`, where it had passed before: `TestCrashAndErrorAtEveryStepOfAPullAndAnUpload` reported "pull ignored an error" at step 1.
+
+**Cause.** The test fails the node's nth file system call. A second after its start, a node writes its directory record, and that write can make the nth call.
+A delay of 1.1 s before the first pull reproduces the message, and the failed call is then the record's `Open`. The pull had ignored nothing.
+`TestFirstBlocksOfAnOlderUploadAreWrittenFirst` counted the record's write as a block.
+
+**Fix.** Both tests' hooks see only the directory of the copies, which receives all 10 calls of a transfer. Their assertions are unchanged.
+
+**Check.** In a build that writes the record every 30 ms and probes the disk every 20 ms, the earlier tests failed 39 and 40 of 40 runs. The new ones failed 0 of 150 and 0 of 40.
+That build also refuted the first fix, which filtered by path alone: the probe measures the free space of the same directory.
