@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"unicode/utf8"
@@ -11,13 +12,21 @@ import (
 // listArgumentMappers keeps kong from replacing the bytes of an argument that are not UTF-8, which would name
 // another file. A string keeps them. The path types refuse them, because kong's checks would use the changed name.
 func listArgumentMappers() []kong.Option {
-	options := []kong.Option{kong.KindMapper(reflect.String, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+	decodeString := kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
 		token, err := ctx.Scan.PopValue("string")
 		if err == nil {
 			target.SetString(fmt.Sprint(token.Value))
 		}
 		return err
-	}))}
+	})
+	// The type nonempty is for an optional argument, so that an empty shell variable does not select its default.
+	decodeNonEmpty := kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if err := decodeString(ctx, target); err != nil || target.String() != "" {
+			return err
+		}
+		return errors.New("the argument is empty")
+	})
+	options := []kong.Option{kong.KindMapper(reflect.String, decodeString), kong.NamedMapper("nonempty", decodeNonEmpty)}
 	defaults := kong.NewRegistry().RegisterDefaults()
 	for _, name := range []string{"path", "existingfile", "existingdir"} {
 		options = append(options, kong.NamedMapper(name, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {

@@ -18,3 +18,13 @@ func TestArgumentThatIsNotUTF8NamesNoOtherFile(t *testing.T) {
 	_, err = parser.Parse([]string{"tracks", "add", "pilot", latin1Name})
 	assert.ErrorContains(t, err, "is not valid UTF-8")
 }
+
+func TestEmptyArgumentSelectsNoDefaultOfAWrite(t *testing.T) {
+	for _, command := range []string{"rollback", "upload"} {
+		parser := kong.Must(&commandLine{}, listArgumentMappers()...)
+		_, err := parser.Parse([]string{command, "pilot"})
+		require.NoError(t, err)
+		_, err = parser.Parse([]string{command, "pilot", ""})
+		assert.ErrorContains(t, err, "the argument is empty", command)
+	}
+}

@@ -22,7 +22,7 @@ import (
 // UploadCommand is `vodstore upload`.
 type UploadCommand struct {
 	IDOrPath       string        `arg:"" name:"id-or-path" help:"Video ID. With one argument, the path; IDs are then derived from file names."`
-	Path           string        `arg:"" optional:"" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
+	Path           string        `arg:"" optional:"" type:"nonempty" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
 	Prefix         string        `help:"Prefix of the IDs that are derived from file names."`
 	KeepExtension  bool          `help:"Keep the file name's extension in derived IDs."`
 	Parallel       int           `default:"8" help:"Number of concurrent uploads from a directory."`

@@ -68,7 +68,7 @@ func describeReplacement(record *api.Video) string {
 // RollbackCommand is `vodstore rollback`.
 type RollbackCommand struct {
 	ID         string `arg:"" help:"Video ID."`
-	Version    string `arg:"" optional:"" help:"A retained version. Default: the most recently replaced one."`
+	Version    string `arg:"" optional:"" type:"nonempty" help:"A retained version. Default: the most recently replaced one."`
 	Connection `embed:""`
 }
 
