@@ -35,6 +35,7 @@ paths:
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
         - {$ref: "#/components/parameters/IfNotDeleted"}
+        - {$ref: "#/components/parameters/IfPublicRevision"}
         - {$ref: "#/components/parameters/ReprDigest"}
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: source_name, in: query, description: "The name from which the ID was derived. If the ID ends with its hash, searches find its words.", schema: {type: string}}
@@ -377,6 +378,7 @@ paths:
         - {$ref: "#/components/parameters/TusResumable"}
         - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64}}
         - {$ref: "#/components/parameters/IfNotDeleted"}
+        - {$ref: "#/components/parameters/IfPublicRevision"}
         - {$ref: "#/components/parameters/ReprDigest"}
         - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes, source_name and public (one pattern per line).", schema: {type: string}}
         - {$ref: "#/components/parameters/IfMatch"}
@@ -636,6 +638,7 @@ components:
     PremiereIfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the announcement has none of these ETags or, for *, does not exist.", schema: {type: string}}
     AcceptedEnds: {name: accepted_ends, in: query, allowEmptyValue: true, description: "Comma-separated RFC 3339 times. If present, a node's maintenance is shortened only if it ends at one of them. The response has the earliest resulting end.", schema: {type: string}}
     IfNotDeleted: {name: If-Not-Deleted, in: header, description: Do not create a video whose ID was deleted in the last 90 days., schema: {type: string, enum: ["true"]}}
+    IfPublicRevision: {name: If-Public-Revision, in: header, description: Replace only a version whose public files have this revision. Send it with If-Match., schema: {type: string}}
     ReprDigest: {name: Repr-Digest, in: header, description: "sha-256=:BASE64: of the whole file. Other bytes get 422 and are not stored.", schema: {type: string}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     TusResumable: {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}

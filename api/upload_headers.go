@@ -7,6 +7,8 @@ const (
 	DigestHeader = "Repr-Digest"
 	// IfNotDeletedHeader with the value true refuses an upload that would create a deleted video again.
 	IfNotDeletedHeader = "If-Not-Deleted"
+	// IfPublicRevisionHeader refuses an upload that would replace a version with another PublicFiles.Revision.
+	IfPublicRevisionHeader = "If-Public-Revision"
 	// UploadStoringHeader marks the 503 for the HEAD of a tus upload that has all its bytes and is being stored.
 	UploadStoringHeader = "Upload-Storing"
 )

@@ -183,7 +183,7 @@ func (u *resumableUpload) encodeMetadata() (pairs []string) {
 	metadata := map[string]string{
 		"id": u.id, "repr_digest": u.digest, "public": strings.Join(u.options.PublicPatterns, "\n"),
 		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"), "if_not_deleted": conditions.Get(api.IfNotDeletedHeader),
-		"source_name": video.SelectSourceName(u.id, u.options.SourceName),
+		"source_name": video.SelectSourceName(u.id, u.options.SourceName), "if_public_revision": conditions.Get(api.IfPublicRevisionHeader),
 	}
 	if u.options.SegmentBytes != 0 {
 		metadata["segment_bytes"] = strconv.Itoa(u.options.SegmentBytes)

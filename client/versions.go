@@ -18,6 +18,9 @@ type Precondition struct {
 	// IfNotDeleted requires that Upload, UploadStream or UploadResumable does not create a video whose ID
 	// was deleted in the last 90 days. A gateway of v0.6.0 ignores it.
 	IfNotDeleted bool
+	// IfPublicRevision, with IfVersion, requires that such an upload replaces only a version with this
+	// api.PublicFiles.Revision, so that it undoes no later hide. A gateway of v0.6.0 ignores it.
+	IfPublicRevision string
 }
 
 func (p Precondition) formatHeader() http.Header {
@@ -30,6 +33,9 @@ func (p Precondition) formatHeader() http.Header {
 	}
 	if p.IfNotDeleted {
 		header.Set(api.IfNotDeletedHeader, "true")
+	}
+	if p.IfPublicRevision != "" {
+		header.Set(api.IfPublicRevisionHeader, p.IfPublicRevision)
 	}
 	return header
 }

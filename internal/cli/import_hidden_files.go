@@ -28,9 +28,10 @@ func (t *titleImport) publishSkippedTitle(ctx context.Context) error {
 }
 
 // checkHiddenFiles returns why the title is omitted, if storing it would publish a file that may have been hidden in video id.
+// For the title's own ID it sets t.publicRevision.
 func (t *titleImport) checkHiddenFiles(ctx context.Context, id string) (reason string, _ error) {
 	selected, err := video.ParsePublicFiles(addLiteralPatterns(t.Public))
-	if err != nil || len(t.Public) == 0 {
+	if err != nil || len(t.Public) == 0 || t.Reimport {
 		return "", err
 	}
 	var files *api.PublicFiles
@@ -38,6 +39,9 @@ func (t *titleImport) checkHiddenFiles(ctx context.Context, id string) (reason s
 		files, err = t.client.GetPublicFiles(ctx, id)
 		return err
 	})
+	if err == nil && id == t.title.ID {
+		t.publicRevision = files.Revision
+	}
 	if err != nil || !mayHaveHides(files) {
 		return "", err
 	}

@@ -37,6 +37,8 @@ type titleImport struct {
 	previous *receipts.Receipt
 	// others are the video's receipts for other sources.
 	others []receipts.Receipt
+	// publicRevision is that of the stored video's public files, or empty unless checkHiddenFiles has read them.
+	publicRevision string
 }
 
 func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
@@ -248,7 +250,7 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		} else if reason, err := t.checkHiddenFiles(ctx, job.id); reason != "" || err != nil {
 			return importResult{Status: statusOmitted, Reason: reason}, err
 		}
-		precondition = client.Precondition{IfVersion: t.stored.Version}
+		precondition = client.Precondition{IfVersion: t.stored.Version, IfPublicRevision: t.publicRevision}
 	}
 	upload := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}
 	uploadContext := client.WithIdempotencyKey(ctx)

@@ -78,6 +78,13 @@ func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 			put("?segment_bytes=10000", api.DigestHeader)(t, "invalid", []byte{1}, digest).requireProblem(t, http.StatusBadRequest, "digest")
 		}
 	})
+	t.Run("public revision", func(t *testing.T) {
+		content, send := generateContent(7, 1000), put("?segment_bytes=10000", api.IfPublicRevisionHeader)
+		h.upload(t, "revised", content)
+		send(t, "revised", content, "1").requireProblem(t, http.StatusPreconditionFailed, "public files")
+		h.sendResumable(t, "revised", content, []string{api.IfPublicRevisionHeader, "1"}, nil).requireProblem(t, http.StatusPreconditionFailed, "public files")
+		send(t, "revised", content, api.InitialRevision).requireStatus(t, http.StatusCreated)
+	})
 	t.Run("deleted ID", func(t *testing.T) {
 		content, send := generateContent(5, 1000), put("?segment_bytes=10000", api.IfNotDeletedHeader)
 		send(t, "deleted", content, "yes").requireProblem(t, http.StatusBadRequest, api.IfNotDeletedHeader)

@@ -23,6 +23,8 @@ type Precondition struct {
 	IfMatch, IfNoneMatch string
 	// IfNotDeleted refuses to create a video whose delete the catalog remembers. Only the commit of an upload checks it.
 	IfNotDeleted bool
+	// IfPublicRevision, unless empty, is the required revision of the replaced version's public files. Only the commit of an upload checks it.
+	IfPublicRevision string
 }
 
 // FormatEntityTag returns the value of the version's ETag header.

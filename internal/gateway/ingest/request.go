@@ -48,7 +48,7 @@ func ParsePrecondition(header http.Header) (video.Precondition, *api.Problem) {
 	if ifNotDeleted != "" && ifNotDeleted != "true" {
 		return video.Precondition{}, api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected true", api.IfNotDeletedHeader, ifNotDeleted)
 	}
-	return video.Precondition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch, IfNotDeleted: ifNotDeleted != ""}, nil
+	return video.Precondition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch, IfNotDeleted: ifNotDeleted != "", IfPublicRevision: header.Get(api.IfPublicRevisionHeader)}, nil
 }
 
 func parseCondition(header http.Header, name string) (string, error) {

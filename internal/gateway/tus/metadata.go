@@ -13,7 +13,9 @@ import (
 )
 
 // conditionKeys maps each conditional header to the metadata key that keeps it until the commit.
-var conditionKeys = map[string]string{"If-Match": "if_match", "If-None-Match": "if_none_match", api.IfNotDeletedHeader: "if_not_deleted"}
+var conditionKeys = map[string]string{
+	"If-Match": "if_match", "If-None-Match": "if_none_match", api.IfNotDeletedHeader: "if_not_deleted", api.IfPublicRevisionHeader: "if_public_revision",
+}
 
 // digestKey is the metadata key of api.DigestHeader.
 const digestKey = "repr_digest"

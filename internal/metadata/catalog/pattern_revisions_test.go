@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
 func TestEditOfPatternsCoversAConcurrentUploadAndTheVersionThatItReplaces(t *testing.T) {
@@ -51,4 +53,28 @@ func TestCurrentPatternsAreFromOneRevision(t *testing.T) {
 	stored, err := readDuring(func() { commitPublicVersions(t, writer, 1, "stills") })
 	require.NoError(t, err)
 	require.Equal(t, []string{"stills"}, stored.Patterns)
+}
+
+func TestUploadWithAPublicRevisionUndoesNoConcurrentHide(t *testing.T) {
+	store, ctx := memoryetcd.Start(t, 1), t.Context()
+	writer := store.Connect()
+	for readCount, isRefused := 1, true; isRefused; readCount++ {
+		commitPublicVersions(t, writer, 1, "poster.jpg")
+		_, listed, err := writer.GetCurrentPatterns(ctx, "pilot")
+		require.NoError(t, err)
+		record, uploader, isHidden := catalogtest.NewRecord("pilot", 1), store.Connect(), false
+		require.NoError(t, writer.BeginUpload(ctx, record.Reference(), record.Homes[:]))
+		uploader.CallAfterReads(readCount, func() {
+			require.NoError(t, writer.EditPublicPatterns(ctx, "pilot", video.Precondition{}, hideAllFiles))
+			isHidden = true
+		})
+		precondition := video.Precondition{IfPublicRevision: strconv.FormatInt(listed.GetRevision(), 10)}
+		_, err = uploader.CommitUploadWithOptions(ctx, record, catalog.CommitOptions{Precondition: precondition, PublicPatterns: listed.Patterns})
+		if isRefused = err != nil; isRefused || readCount == 1 {
+			require.ErrorIs(t, err, video.ErrPreconditionFailed)
+		}
+		_, stored, err := writer.GetCurrentPatterns(ctx, "pilot")
+		require.NoError(t, err)
+		require.Equal(t, isHidden, len(stored.Patterns) == 0, "hide after read %d", readCount)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -182,6 +183,7 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, options CommitOptions) (replaced *video.Record, err error) {
 	shard, receipt := c.getShard(record.ID), &Receipt{}
 	var current currentVersion
+	var currentPatterns *VersionPatterns // nil unless IfPublicRevision applies
 	finishIntent := func(ctx context.Context, intent *UploadIntent) (*change, error) {
 		if receipt.Replaced = intent.Replaced; intent.State == UploadCommitted {
 			var err error
@@ -206,6 +208,12 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 			return nil, fmt.Errorf("%w: video %q was deleted", video.ErrPreconditionFailed, record.ID)
 		}
 		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:], c.Now())
+		if currentPatterns != nil {
+			if actual, expected := strconv.FormatInt(currentPatterns.GetRevision(), 10), options.Precondition.IfPublicRevision; actual != expected {
+				return nil, fmt.Errorf("%w: the public files of video %q have revision %q, expected %.40q", video.ErrPreconditionFailed, record.ID, actual, expected)
+			}
+			next.conditions = append(next.conditions, hasRevision(formatVersionKey(publicPrefix, current.record.Reference()), currentPatterns.stored.revision))
+		}
 		if record.IsConverted() {
 			return next, shard.commitConversion(ctx, next, current, record, &options)
 		}
@@ -222,7 +230,12 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	}
 	prepareCommit := func(ctx context.Context) (next *change, err error) {
 		// The intent is read last: if it is pending, current is not the result of this commit.
-		if current, err = shard.readCurrent(ctx, record.ID); err == nil {
+		current, err = shard.readCurrent(ctx, record.ID)
+		if currentPatterns = nil; err == nil && current.record != nil && options.Precondition.IfPublicRevision != "" {
+			currentPatterns = &VersionPatterns{Record: current.record}
+			currentPatterns.stored, err = shard.readPatterns(ctx, current.record.Reference())
+		}
+		if err == nil {
 			next, err = c.prepareIntent(ctx, record.Reference(), finishIntent)
 		}
 		receipt.Current = encodeWithoutReplicas(record)
