@@ -25,14 +25,18 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	}
 	lastRevision := state.dropCheckpointedChanges()
 	markers, byteCount := state.listWitnessMarkers(), 0
-	batch := MarkerBatch{VideoID: id, Markers: markers}
+	var notices []video.Marker
+	if len(markers) > 0 {
+		if notices, err = c.listRepeatedNoticeMarkers(ctx, id); err != nil {
+			return err
+		}
+	}
+	// Only a prefix may be stored, and a rebuild that finds a takedown must also find its notice.
+	batch := MarkerBatch{VideoID: id, Markers: append(notices, markers...)}
 	if state.Takedown != nil {
 		err = c.writeTakedownMarkers(ctx, batch, state)
 	} else {
 		err = c.writeMarkers(ctx, batch)
-	}
-	if err == nil && len(markers) > 0 {
-		err = c.rewriteNoticeMarkers(ctx, id)
 	}
 	if err != nil {
 		return err
@@ -48,14 +52,20 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 
 // rewriteNoticeMarkers writes the markers of the undelivered notices of id, unless the write of ctx is no repetition.
 func (c *Catalog) rewriteNoticeMarkers(ctx context.Context, id string) error {
-	if current := getHistory(ctx); !c.needsNotices() || current != nil && current.hasChangedVideo {
-		return nil
-	}
-	byID, err := c.ListNoticeMarkers(ctx, c.GetShardIndex(id), func(noticeVideoID string) bool { return noticeVideoID == id })
+	notices, err := c.listRepeatedNoticeMarkers(ctx, id)
 	if err != nil {
 		return err
 	}
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: byID[id]})
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: notices})
+}
+
+// listRepeatedNoticeMarkers returns the markers of the undelivered notices of id, or none if the write of ctx is no repetition.
+func (c *Catalog) listRepeatedNoticeMarkers(ctx context.Context, id string) ([]video.Marker, error) {
+	if current := getHistory(ctx); !c.needsNotices() || current != nil && current.hasChangedVideo {
+		return nil, nil
+	}
+	byID, err := c.ListNoticeMarkers(ctx, c.GetShardIndex(id), func(noticeVideoID string) bool { return noticeVideoID == id })
+	return byID[id], err
 }
 
 // ListNoticeMarkers returns, by video ID, the markers of the undelivered notices of the selected videos.

@@ -109,3 +109,22 @@ func TestRepeatedTakedownMarksItsPurgeNotice(t *testing.T) {
 		})
 	}
 }
+
+// An interruption can store any prefix of the markers. A rebuild that finds the takedown must also find its notice.
+func TestRepeatedTakedownMarksItsPurgeNoticeFirst(t *testing.T) {
+	store := memoryetcd.Start(t, 1).Connect()
+	store.EnablePurgeNotices(catalog.PurgeDelay)
+	require.NoError(t, catalogtest.Commit(t.Context(), store, catalogtest.NewRecord("pilot", 1)))
+	var batches [][]video.Marker
+	store.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+		batches = append(batches, batch.Markers)
+		return catalog.ErrTooFewMarkers
+	})
+	for range 2 {
+		batches = nil
+		require.ErrorIs(t, store.DeleteVideo(t.Context(), "pilot"), catalog.ErrTooFewMarkers)
+	}
+	require.Len(t, batches[0], 3, "the notice, the deletion and the removal")
+	require.NotNil(t, batches[0][0].Notice)
+	require.True(t, batches[0][1].IsDeleted)
+}
