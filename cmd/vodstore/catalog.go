@@ -116,24 +116,32 @@ type catalogBackupCommand struct {
 
 func (c *catalogBackupCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)))
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Cleanup() }() // only a temporary file remains after a failure
-		summary, err := store.WriteBackup(ctx, identity.ClusterID, file)
-		if err != nil {
-			return err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
-			return err
-		}
-		if err := fsync.SyncDirectoryEntry(c.File); err != nil {
-			return err
-		}
-		fmt.Printf("Wrote %d videos (%d keys) to %s.\n", summary.VideoCount, summary.KeyCount, c.File)
-		return nil
+		return c.writeBackup(ctx, store, identity.ClusterID)
 	})
+}
+
+func (c *catalogBackupCommand) writeBackup(ctx context.Context, store *catalog.Catalog, clusterID string) error {
+	path, err := fsync.ResolveOutputPath(c.File)
+	if err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // only a temporary file remains after a failure
+	summary, err := store.WriteBackup(ctx, clusterID, file)
+	if err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	if err := fsync.SyncDirectoryEntry(path); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %d videos (%d keys) to %s.\n", summary.VideoCount, summary.KeyCount, c.File)
+	return nil
 }
 
 type catalogRestoreCommand struct {

@@ -29,7 +29,7 @@ func writeFile(path string, content []byte) error {
 	if info, err := os.Stat(referencePath); err == nil {
 		permissions = renameio.WithStaticPermissions(info.Mode().Perm())
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
+	if target, err := fsync.ResolveOutputPath(path); err == nil {
 		path = target // Other nodes may read a symbolic link's target.
 	}
 	file, err := renameio.NewPendingFile(path, permissions)
