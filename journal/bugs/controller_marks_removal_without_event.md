@@ -15,3 +15,4 @@ Similarly, an acknowledged delete whose markers took 3.5 s lost the `version_pur
 
 **A mutant survived the fix.** The schedule `takedowns-on-removed-nodes` detected `markers-leave-with-drained-nodes` only by a missing purge event, whose marker garbage collection now writes too.
 That schedule remains. The mutant uses `collected-takedowns-on-removed-nodes`, which replaces the fleet after the collection.
+The schedule `undelivered-event-on-removed-nodes` covers the forwarding of purge notices. It failed 3 of 3 runs when the publisher omitted them.
