@@ -10,4 +10,4 @@
 
 **Test.** `TestOpenResponseIsNotApprovedWithoutManifest`.
 
-**Cost.** nginx ends the open response of a file without an exact pattern, if two consecutive checks find the version's playlists unread. With several gateways, [a read of 750 ms suffices](cold_gateways_end_open_response.md).
+**Cost.** nginx ends the open response of a file without an exact pattern, if two consecutive checks find the version's playlists unread. With several gateways, [a read of 750 ms sufficed](cold_gateways_end_open_response.md).

@@ -3,6 +3,8 @@
 const minWatchedBytes = 64 * 1024; // A socket buffers a smaller response at once.
 // A check takes up to 4 s, so a response ends within 10 s of the start of its last successful one.
 const checkIntervalMs = 2000, maxEvidenceAgeMs = 5500;
+// A key sends a link's checks to one gateway, which may fail the first while it reads the playlists.
+const maxFailedChecksWithKey = 2;
 // The connection's next request waits for the poll that finds the response complete.
 const maxPollIntervalMs = 100;
 // These are a gateway's limits for a slow viewer.
@@ -36,14 +38,18 @@ function startWatch(request) {
 // watchResponse runs beside the response. Status 444 closes its connection, or resets its HTTP/2 stream.
 function watchResponse(request) {
     const length = Number(request.args.length), checkLocation = request.variables.vodstore_check_location, isStream = checkLocation === '/check-stream', startedAt = Date.now();
-    let allowedAt = startedAt - Math.min(1000 * request.args.age, authorizationTimeoutMs), checkedAt = startedAt;
+    let allowedAt = startedAt - Math.min(1000 * request.args.age, authorizationTimeoutMs), checkedAt = startedAt, failedCheckCount = 0;
     let sentBytes = 0, sentAt = startedAt, isStored = request.args.cache === 'HIT';
 
-    function handleCheck(reply) {
+    function handleCheck(reply, isRetry) {
         // Without token.conf, a stream's check gets 404 if no gateway answers.
         const isRefused = isStream ? reply.status === 403 : reply.status < 500;
         if (reply.status >= 200 && reply.status < 300) {
             allowedAt = checkedAt;
+        } else if (!isStream && !isRefused && !isRetry && Date.now() - allowedAt <= maxEvidenceAgeMs) {
+            failedCheckCount++;
+            // Without a key, another gateway may answer in place of one that fails every check.
+            return request.subrequest(checkLocation, {method: 'HEAD'}, retryReply => handleCheck(retryReply, true));
         } else if (isRefused || Math.max(Date.now(), checkedAt + checkIntervalMs) - allowedAt > maxEvidenceAgeMs) {
             return request.return(444);
         }
@@ -67,7 +73,8 @@ function watchResponse(request) {
             request.subrequest('/check-cache', {method: 'HEAD'}, handleCacheStatus);
         } else if (now - checkedAt >= checkIntervalMs) {
             checkedAt = now;
-            request.subrequest(checkLocation, {method: 'HEAD'}, handleCheck);
+            const hasKey = !isStream && failedCheckCount < maxFailedChecksWithKey;
+            request.subrequest(checkLocation, {method: 'HEAD', args: hasKey ? `vodstore_check_key=${request.variables.connection}` : ''}, handleCheck);
         } else {
             setTimeout(pollResponse, Math.min(2 + (now - startedAt) / 4, maxPollIntervalMs));
         }
