@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"unicode/utf8"
 
@@ -182,28 +183,41 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		if c.Change.From == nil {
 			allPatterns = addLiteralPatterns(patterns)
 		}
-		for batch := range slices.Chunk(allPatterns, patternBatchSize) {
-			result, err := connection.HideFilesWithResult(ctx, id, batch)
-			if err != nil {
-				return nil, err
+		hidePatterns := func(patterns []string) error {
+			for batch := range slices.Chunk(patterns, patternBatchSize) {
+				result, err := connection.HideFilesWithResult(ctx, id, batch)
+				if err != nil {
+					return err
+				}
+				changed, isUnlisted = append(changed, result.Hidden...), isUnlisted || result.Unlisted
 			}
-			changed, isUnlisted = append(changed, result.Hidden...), isUnlisted || result.Unlisted
+			return nil
+		}
+		if err := hidePatterns(allPatterns); err != nil {
+			return nil, err
 		}
 		required := c.Change.listRequiredPatterns(patterns)
-		if isUnlisted {
-			if err := hideOtherNormalForms(ctx, connection, id, required); err != nil {
+		if isUnlisted || len(required) == 0 { // No pattern is compared with the stored paths.
+			if err := hidePatterns(listOtherNormalForms(patterns)); err != nil {
 				return nil, err
 			}
+		}
+		if isUnlisted {
 			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt\n", id)
 		}
 		if isUnlisted || len(required) == 0 && (len(changed) == 0 || !c.Change.Selection.JSON) {
 			return &api.PublicFiles{VideoID: id, Unreferenced: changed}, nil
 		}
 		files, err := connection.GetPublicFiles(ctx, id)
-		if err == nil {
-			err = resolveUnmatchedPatterns(ctx, connection, id, files, listUnmatchedPatterns(required, slices.Concat(files.Unreferenced, changed)))
-			files.Unreferenced = changed
+		if err != nil {
+			return nil, err
 		}
+		unmatched := listUnmatchedPatterns(slices.Clone(required), slices.Concat(files.Unreferenced, changed))
+		err = resolveUnmatchedPatterns(ctx, connection, id, files, unmatched)
+		if err == nil && len(unmatched) < len(required) { // A retained version may have a matched name in another form.
+			err = hidePatterns(removeExactPaths(listOtherNormalForms(required), files.Unreferenced))
+		}
+		files.Unreferenced = changed
 		return files, err
 	})
 }
@@ -217,39 +231,39 @@ func (c *fileChange) listRequiredPatterns(patterns []string) []string {
 }
 
 func listUnmatchedPatterns(patterns []string, files []api.UnreferencedFile) []string {
+	return slices.DeleteFunc(removeExactPaths(patterns, files), func(pattern string) bool {
+		return selectsAnyFile(addLiteralPatterns([]string{pattern}), files)
+	})
+}
+
+func removeExactPaths(patterns []string, files []api.UnreferencedFile) []string {
 	isExactPath := map[string]bool{}
 	for _, file := range files {
 		isExactPath[api.EscapePattern(file.Path)] = true
 	}
-	return slices.DeleteFunc(patterns, func(pattern string) bool {
-		return isExactPath[pattern] || selectsAnyFile(addLiteralPatterns([]string{pattern}), files)
-	})
+	return slices.DeleteFunc(patterns, func(pattern string) bool { return isExactPath[pattern] })
 }
+
+// nonASCIIClass matches a pattern with a character class that normalization can change: in NFD, [ä] also selects a.
+var nonASCIIClass = regexp.MustCompile(`^(\\.|[^\\])*\[(\\.|[^\]])*[^[:ascii:]]`)
 
 // listOtherNormalForms returns patterns in the Unicode normalization forms that they do not have.
 func listOtherNormalForms(patterns []string) (otherForms []string) {
 	for _, pattern := range patterns {
 		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
-			if !form.IsNormalString(pattern) {
-				otherForms = append(otherForms, form.String(pattern))
+			switch other := form.String(pattern); {
+			case other == pattern:
+			case nonASCIIClass.MatchString(pattern):
+				otherForms = append(otherForms, formatLiteralPattern(other))
+			default:
+				otherForms = append(otherForms, addLiteralPatterns([]string{other})...)
 			}
 		}
 	}
-	return addLiteralPatterns(otherForms)
-}
-
-// hideOtherNormalForms is for patterns that cannot be compared with the stored paths.
-func hideOtherNormalForms(ctx context.Context, connection *client.Client, id string, patterns []string) error {
-	otherForms := slices.DeleteFunc(listOtherNormalForms(patterns), func(pattern string) bool {
+	return slices.DeleteFunc(otherForms, func(pattern string) bool {
 		_, err := video.ParsePublicFiles([]string{pattern}) // NFD may exceed the length limit.
 		return err != nil
 	})
-	for batch := range slices.Chunk(otherForms, patternBatchSize) {
-		if _, err := connection.HideFilesWithResult(ctx, id, batch); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // resolveUnmatchedPatterns fails unless patterns may name files of another version, as when a hide is repeated.
