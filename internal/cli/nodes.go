@@ -107,7 +107,9 @@ func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) e
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(nodes, func(node api.Node) bool { return node.Name == c.Target.Name })
+		index := slices.IndexFunc(nodes, func(node api.Node) bool {
+			return node.Name == c.Target.Name && node.Role != string(cluster.RoleMetadata)
+		})
 		if index < 0 {
 			return fmt.Errorf("node %s was removed before it was drained", c.Target.Name)
 		}

@@ -100,7 +100,7 @@ func (g *gateway) drainNode(writer http.ResponseWriter, request *http.Request) e
 		return api.NewProblem(http.StatusBadRequest, "accepted_risk is %.40q, expected one of %v", accepted, drainRisksBySeverity)
 	}
 	ctx, name := request.Context(), request.PathValue("name")
-	if err := g.checkNotMetadataMember(name); err != nil {
+	if err := g.checkNotMetadataMember(ctx, name); err != nil {
 		return err
 	}
 	var observed []api.Node

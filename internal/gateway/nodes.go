@@ -17,11 +17,16 @@ func (g *gateway) isMetadataMember(name string) bool {
 	return slices.ContainsFunc(g.node.Credentials.Members, func(member credentials.Member) bool { return member.Name == name })
 }
 
-func (g *gateway) checkNotMetadataMember(name string) error {
-	if g.isMetadataMember(name) {
+// checkNotMetadataMember accepts a member's name if a node of another role has registered under it.
+func (g *gateway) checkNotMetadataMember(ctx context.Context, name string) error {
+	if !g.isMetadataMember(name) {
+		return nil
+	}
+	_, err := g.catalog.GetNode(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
 		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
 	}
-	return nil
+	return err
 }
 
 func checkStorageRole(registered *cluster.Node) error {
@@ -32,7 +37,7 @@ func checkStorageRole(registered *cluster.Node) error {
 }
 
 func (g *gateway) editStorageRegistration(ctx context.Context, name string, edit func(*cluster.Node) error) (cluster.Node, error) {
-	if err := g.checkNotMetadataMember(name); err != nil {
+	if err := g.checkNotMetadataMember(ctx, name); err != nil {
 		return cluster.Node{}, err
 	}
 	return g.catalog.UpdateNode(ctx, name, func(registered *cluster.Node) error {
@@ -64,13 +69,12 @@ func (g *gateway) deliverRegistration(ctx context.Context, updated cluster.Node)
 
 func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) error {
 	name := request.PathValue("name")
-	if g.isMetadataMember(name) {
-		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which can be replaced but not removed", name)
-	}
 	target, err := g.catalog.GetNode(request.Context(), name)
 	if errors.Is(err, catalog.ErrNotFound) {
 		if err = g.removeUnreadNode(request.Context(), name); err == nil {
 			writer.WriteHeader(http.StatusNoContent)
+		} else if errors.Is(err, catalog.ErrNotFound) && g.isMetadataMember(name) {
+			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which can be replaced but not removed", name)
 		}
 		return err
 	} else if err != nil {
