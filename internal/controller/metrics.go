@@ -45,7 +45,7 @@ func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metri
 			Name: metricPrefix + "survey_seconds", Help: "Duration of one scan of the catalog.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 8),
 		}),
 		catalogClosed: factory.NewGauge(prometheus.GaugeOpts{
-			Name: metricPrefix + "catalog_closed", Help: "1 while the catalog refuses starts and uploads until the end of a rebuild.",
+			Name: metricPrefix + "catalog_closed", Help: "1 while the catalog refuses starts and uploads, because it is empty or until the end of a rebuild.",
 		}),
 		getLeader: getLeader,
 	}
@@ -55,7 +55,7 @@ func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metri
 
 // updateCatalogMetric keeps the previous value while the catalog does not answer.
 func (p *Process) updateCatalogMetric(ctx context.Context) {
-	if err := p.catalog.CheckComplete(ctx); err == nil || errors.Is(err, catalog.ErrRebuilding) || errors.Is(err, catalog.ErrShardLost) {
+	if err := p.catalog.CheckComplete(ctx); err == nil || errors.Is(err, catalog.ErrRebuilding) || errors.Is(err, catalog.ErrShardLost) || errors.Is(err, catalog.ErrTooFewNodes) {
 		p.metrics.catalogClosed.Set(convertToGauge(err != nil))
 	}
 }

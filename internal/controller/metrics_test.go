@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -32,4 +33,18 @@ func TestMetricReportsAClosedCatalog(t *testing.T) {
 	require.Equal(t, []float64{1}, readGauge())
 	catalogtest.CompleteRebuild(t, process.catalog)
 	require.Equal(t, []float64{0}, readGauge())
+}
+
+func TestMetricReportsAnEmptyCatalog(t *testing.T) {
+	t.Parallel()
+	store, err := catalog.Open(catalogtest.StartCredentials(t, 1))
+	require.NoError(t, err)
+	defer store.Close()
+	process := &Process{catalog: store, metrics: newMetrics(prometheus.NewRegistry(), func() *leader { return nil })}
+	process.updateCatalogMetric(t.Context())
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(process.metrics.catalogClosed)
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	require.NotZero(t, families[0].GetMetric()[0].GetGauge().GetValue())
 }

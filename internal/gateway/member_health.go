@@ -78,7 +78,7 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 	}
 	conditions.AddNodes(damaged, "metadata member has found damage on its disk", "metadata members have found damage on their disks")
 	switch {
-	case errors.Is(r.catalogErr, catalog.ErrShardLost):
+	case errors.Is(r.catalogErr, catalog.ErrShardLost), errors.Is(r.catalogErr, catalog.ErrCatalogReplaced):
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: r.catalogErr.Error()})
 	case errors.Is(r.catalogErr, catalog.ErrShardClosed):
 		const message = "no video can be started until vodstore catalog restore or recover has succeeded: repeat the command if it was interrupted"

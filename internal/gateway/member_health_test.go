@@ -52,3 +52,9 @@ func TestHealthIsCriticalWhileTheCatalogRefusesRequests(t *testing.T) {
 		require.Contains(t, conditions[0].Message, expected)
 	}
 }
+
+func TestHealthIsCriticalWithAReplacedCatalog(t *testing.T) {
+	conditions := memberReport{isAvailable: true, catalogErr: catalog.ErrCatalogReplaced}.listConditions()
+	require.Len(t, conditions, 1)
+	require.Equal(t, api.HealthCritical, conditions[0].Level)
+}

@@ -21,6 +21,9 @@ var ErrShardClosed = fmt.Errorf("%w, and repeat vodstore catalog restore or reco
 // ErrTooFewNodes means that an empty catalog may replace a lost one, which only a storage node with data can reveal.
 var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty: start the storage nodes, or after a loss of the catalog, run vodstore catalog restore or rebuild", ErrUnavailable)
 
+// ErrCatalogReplaced is the ErrTooFewNodes of a catalog that is known to replace another, so that further storage nodes do not open it.
+var ErrCatalogReplaced = fmt.Errorf("%w", ErrTooFewNodes)
+
 // ErrShardLost means that a shard which has answered before is empty, although shard 0 is not.
 var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", ErrUnavailable)
 
@@ -108,7 +111,7 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		} else if state.keySnapshot[openedKey] != nil {
 			return fmt.Errorf("%w (shard %d is empty)", ErrShardLost, shard.index)
 		}
-		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
+		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrCatalogReplaced)
 	}
 	if err := c.CheckNotReplaced(ctx); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 
 const statusRetryDelay = 100 * time.Millisecond
 
-// CheckNotReplaced returns ErrTooFewNodes if the metadata members have been initialized again, and no restore or rebuild
+// CheckNotReplaced returns ErrCatalogReplaced if the metadata members have been initialized again, and no restore or rebuild
 // has begun since. Storage nodes on empty directories then do not prove that the cluster is new.
 func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 	if c.memberClient == nil {
@@ -38,7 +38,7 @@ func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 			if status.Err != nil {
 				failures = append(failures, status.Err)
 			} else if status.IsReplacement {
-				return fmt.Errorf("%w (it replaces an earlier one, because vodstore catalog init was repeated for member %q: a rebuild needs the storage nodes of that catalog, so for a new cluster, start again with vodstore init and empty data directories)", ErrTooFewNodes, status.Name)
+				return fmt.Errorf("%w (it replaces an earlier one, because vodstore catalog init was repeated for member %q: a rebuild needs the storage nodes of that catalog, so for a new cluster, start again with vodstore init and empty data directories)", ErrCatalogReplaced, status.Name)
 			}
 		}
 		if 2*len(failures) < len(statuses) {
