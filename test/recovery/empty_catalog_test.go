@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 func (f *fixture) openCatalog() *catalog.Catalog {
@@ -26,20 +27,45 @@ func (f *fixture) eraseDirectory(name string) {
 	require.NoError(f.t, os.RemoveAll(f.GetProcess(name).DataDirectory))
 }
 
+// splitStorageNames returns the names of the storage nodes with IDs up to lastID, and those of the others.
+func (f *fixture) splitStorageNames(lastID video.NodeID) (lowerNames, higherNames []string) {
+	store := f.openCatalog()
+	for _, name := range f.ListNames(cluster.RoleStorage) {
+		node, err := store.GetNode(f.t.Context(), name)
+		if require.NoError(f.t, err); node.ID <= lastID {
+			lowerNames = append(lowerNames, name)
+		} else {
+			higherNames = append(higherNames, name)
+		}
+	}
+	return lowerNames, higherNames
+}
+
+// replaceCluster stops the cluster, and starts a new one in another directory and on other ports.
+func (f *fixture) replaceCluster() {
+	f.Stop()
+	config := f.Config
+	config.Directory, config.BasePort = "", 0
+	f.Cluster = testcluster.Start(f.t, config)
+	var err error
+	f.client, err = f.NewClient()
+	require.NoError(f.t, err)
+}
+
 // Nodes without data register first, so the empty catalog looks like that of a new cluster.
 func TestEmptyNodesStartBeforeTheRebuildBesideARunningGateway(t *testing.T) {
 	const emptyCount = video.ParityFragments + 1
 	f := startFixture(t, video.TotalFragments+emptyCount)
-	store, ctx := f.openCatalog(), t.Context()
-	var intactNames, emptyNames []string
-	for _, name := range f.ListNames(cluster.RoleStorage) {
-		node, err := store.GetNode(ctx, name)
-		if require.NoError(t, err); node.ID <= video.TotalFragments {
-			intactNames = append(intactNames, name)
-		} else {
-			emptyNames = append(emptyNames, name)
+	intactNames, emptyNames := f.splitStorageNames(video.TotalFragments)
+	// A retried registration skips an ID, but an intact node must own each ID that an empty node will get.
+	for range 5 {
+		if len(emptyNames) != emptyCount {
+			f.replaceCluster()
+			intactNames, emptyNames = f.splitStorageNames(video.TotalFragments)
 		}
 	}
+	require.Len(t, emptyNames, emptyCount)
+	store, ctx := f.openCatalog(), t.Context()
 	f.drainNodes(emptyNames...)
 	f.uploadVideo("pilot")
 	stoppedNames := append(f.ListNames(cluster.RoleController), intactNames...)
