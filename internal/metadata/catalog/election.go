@@ -72,6 +72,12 @@ func (c *Catalog) Campaign(ctx context.Context, node cluster.Node) (*Leadership,
 func (l *Leadership) takeOver(ctx context.Context, leaderRevision int64) error {
 	shard := l.shards[0]
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		// The fence is read first. A later read could return that of a delayed attempt of this call, and raise l.Fence above it.
+		var fence cluster.Fence
+		fenceRevision, err := shard.readValue(ctx, fenceKey, &fence)
+		if err != nil {
+			return nil, err
+		}
 		var leader leaderValue
 		revision, err := shard.readValue(ctx, leaderKey, &leader)
 		if err != nil || leader.Token == l.value.Token {
@@ -79,11 +85,6 @@ func (l *Leadership) takeOver(ctx context.Context, leaderRevision int64) error {
 		}
 		if revision != leaderRevision {
 			return nil, ErrDeposed
-		}
-		var fence cluster.Fence
-		fenceRevision, err := shard.readValue(ctx, fenceKey, &fence)
-		if err != nil {
-			return nil, err
 		}
 		l.Fence = l.findNewestFence(ctx, fence)
 		l.Fence.Epoch++
