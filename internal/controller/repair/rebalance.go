@@ -82,11 +82,13 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 	}
 	servers := slices.DeleteFunc(slices.Clone(view.Registered), func(server *health.Server) bool { return !server.IsUp() || server.IsLeaving() })
 	var storedBytes, spaceBytes, copyCount, uploadWeight float64
+	weights := make([]float64, len(view.ByID)) // Each is read once, because the plan may change meanwhile.
 	for _, server := range servers {
 		storedBytes += float64(server.Status.StoredBytes)
 		spaceBytes += float64(server.Status.StoredBytes + server.Status.FreeBytes)
 		copyCount += float64(server.Status.CopyCount)
-		uploadWeight += r.config.GetUploadWeight(server.ID)
+		weights[server.ID] = r.config.GetUploadWeight(server.ID)
+		uploadWeight += weights[server.ID]
 	}
 	if storedBytes == 0 || uploadWeight == 0 {
 		return nil
@@ -94,7 +96,7 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 	next := &Rebalancer{surplus: make([]float64, len(view.ByID))}
 	for _, server := range servers {
 		spaceShare := float64(server.Status.StoredBytes+server.Status.FreeBytes) / spaceBytes
-		share := min(spaceShare, r.config.GetUploadWeight(server.ID)/uploadWeight, 1.0/video.TotalFragments)
+		share := min(spaceShare, weights[server.ID]/uploadWeight, 1.0/video.TotalFragments)
 		held := float64(server.Status.StoredBytes) / storedBytes
 		// Bytes alone would mistake a few large videos for an imbalance.
 		isNearlyEmpty := held < startFraction*share && float64(server.Status.CopyCount) < startFraction*share*copyCount
@@ -109,7 +111,7 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 	previous := s.isReceiving
 	s.isReceiving = map[location]bool{}
 	for target := range previous {
-		if r.isInterrupted(target, view.Get(target.node)) {
+		if server := view.Get(target.node); isInterrupted(target, server, weights[server.ID]) {
 			s.isReceiving[target] = true
 		}
 	}
@@ -124,7 +126,7 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 }
 
 // isInterrupted reports whether target cannot receive copies now, and may do so again.
-func (r *Repairer) isInterrupted(target location, server *health.Server) bool {
+func isInterrupted(target location, server *health.Server, uploadWeight float64) bool {
 	if server.Name == "" || server.IsLeaving() {
 		return false
 	}
@@ -132,7 +134,7 @@ func (r *Repairer) isInterrupted(target location, server *health.Server) bool {
 		return disk.Path == target.diskPath && disk.State.IsUnavailable()
 	})
 	// A node that has just returned has no upload weight until the next plan.
-	return isDiskUnavailable || !server.CanStore(0) || r.config.GetUploadWeight(server.ID) == 0
+	return isDiskUnavailable || !server.CanStore(0) || uploadWeight == 0
 }
 
 // SyncRebalancing takes over the receivers of the previous leader, and stores the present ones for the next.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -54,5 +56,32 @@ func TestRandomPlacementStartsNoRefill(t *testing.T) {
 			copyCounts[random.IntN(len(copyCounts))]++
 		}
 		require.Empty(t, state.listReceivingDisks(newServerWithDisks(copyCounts...)), copyCounts)
+	}
+}
+
+func TestReturnedReceiverIsKeptIfThePlanChangesDuringPlanning(t *testing.T) {
+	const nodeCount = 13
+	view := &health.View{ByID: make([]health.Server, nodeCount+1)}
+	for id := video.NodeID(1); id <= nodeCount; id++ {
+		server, copyCount := &view.ByID[id], 80
+		if id == nodeCount {
+			copyCount = 30 // between startFraction and stopFraction of its share
+		}
+		server.Node, server.Level = cluster.Node{ID: id, Name: fmt.Sprint("storage-", id), Mode: cluster.ModeActive}, health.Up
+		server.Status = control.StorageStatus{CopyCount: copyCount, StoredBytes: int64(copyCount), FreeBytes: int64(1000 - copyCount)}
+		view.Registered = append(view.Registered, server)
+	}
+	// The first plan that includes the last node is published after oldPlanReadCount reads of a weight.
+	for oldPlanReadCount := range 3 * nodeCount {
+		readCount := 0
+		repairer := New(Config{Rebalance: true, GetUploadWeight: func(id video.NodeID) float64 {
+			if readCount++; id == nodeCount && readCount <= oldPlanReadCount {
+				return 0
+			}
+			return 1
+		}})
+		repairer.rebalance.isReceiving = map[location]bool{{node: nodeCount}: true}
+		repairer.PlanRebalancing(view)
+		require.Contains(t, repairer.rebalance.isReceiving, location{node: nodeCount}, "oldPlanReadCount is %d", oldPlanReadCount)
 	}
 }
