@@ -32,6 +32,7 @@ import (
 const (
 	convergenceTimeout = time.Minute
 	fakeCopyBytes      = 38 << 20
+	firstPollTimeout   = 500 * time.Millisecond // of Fleet.WaitForFirstPolls
 )
 
 // fakeCluster is a real catalog with storage nodes that keep only the names of their files.
@@ -74,7 +75,7 @@ func (n *fakeNode) getStatus() *control.StorageStatus {
 
 func startFakeCluster(t testing.TB, nodeCount, shardCount int) *fakeCluster {
 	c := &fakeCluster{t: t, credentials: catalogtest.StartCredentials(t, shardCount), references: map[video.Version]video.Reference{}}
-	c.catalog, c.metrics = catalogtest.Open(t, c.credentials), newMetrics(prometheus.NewRegistry(), nil)
+	c.catalog, c.metrics = catalogtest.OpenWithoutWriteTimeout(t, c.credentials), newMetrics(prometheus.NewRegistry(), nil)
 	c.settings = Settings{Planner: planner.DefaultConfig, RepairDelay: time.Hour, AuditInterval: time.Hour, TombstoneRetention: time.Hour, Rebalance: true}
 	require.NoError(t, c.settings.Policy.UnmarshalText([]byte("full")))
 	for range nodeCount {
@@ -271,13 +272,27 @@ func (c *fakeCluster) newIdleLeader() *leader {
 }
 
 // startLeader runs a term until stop is called, which is a crash: it cleans up nothing.
+// Its loops start after the first poll of every running node, however long that takes.
 func (c *fakeCluster) startLeader() (term *leader, stop context.CancelFunc) {
 	ctx, stop := context.WithCancel(c.t.Context())
 	term = c.electLeader()
 	isReady := make(chan struct{})
-	c.runUntilCleanup(func(context.Context) { _ = term.run(ctx, func() { close(isReady) }) })
+	startedAt := time.Now()
+	onReady := func() {
+		defer close(isReady)
+		assert.True(c.t, c.areRunningNodesUp(term) || time.Since(startedAt) >= firstPollTimeout, "the leader did not wait for its first polls")
+		assert.Eventually(c.t, func() bool { return c.areRunningNodesUp(term) }, convergenceTimeout, 10*time.Millisecond)
+	}
+	c.runUntilCleanup(func(context.Context) { _ = term.run(ctx, onReady) })
 	<-isReady
 	return term, stop
+}
+
+func (c *fakeCluster) areRunningNodesUp(term *leader) bool {
+	view := term.fleet.GetView()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(c.nodes, func(node *fakeNode) bool { return !node.isDown && !view.Get(node.ID).IsUp() })
 }
 
 func (c *fakeCluster) runUntilCleanup(run func(context.Context)) {

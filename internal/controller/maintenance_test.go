@@ -109,6 +109,7 @@ func TestLostNodeIsRepairedForCurrentAndReplacedVersions(t *testing.T) {
 	t.Parallel()
 	c := startFakeCluster(t, 16, 2)
 	c.settings.RepairDelay = 2 * time.Second
+	c.settings.Rebalance = false // It would add to pullCount if a spare node receives fewer than 8 of the randomly placed repairs.
 	for index := range 40 {
 		c.upload(fmt.Sprint("video-", index%20), 1)
 	}

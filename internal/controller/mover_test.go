@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -38,10 +39,11 @@ func TestMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 			return err
 		},
 	}
-	var group sync.WaitGroup // The cases mostly wait, so they all run at once.
+	var group errgroup.Group
+	group.SetLimit(6) // More cases at once saturate the cores, and the polls of all running tests then time out.
 	for _, step := range []string{"before pull", "after pull", "before deletion", "after deletion"} {
 		for name, fault := range faults {
-			group.Go(func() {
+			group.Go(func() error {
 				t.Run(name+" "+step, func(t *testing.T) {
 					c := startFakeCluster(t, 14, 1)
 					c.upload("pilot", 1)
@@ -69,10 +71,11 @@ func TestMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 					}
 					c.waitUntilConverged(0)
 				})
+				return nil
 			})
 		}
 	}
-	group.Wait()
+	_ = group.Wait() // The subtests report the failures.
 }
 
 func TestManyExtraCopiesOfOneVideoShareTransactions(t *testing.T) {

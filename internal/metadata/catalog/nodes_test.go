@@ -21,7 +21,7 @@ func registerStorage(ctx context.Context, client *catalog.Catalog, name string, 
 }
 
 func TestConcurrentRegistrationsGetDenseIDs(t *testing.T) {
-	client := catalogtest.Start(t, 1)
+	client := catalogtest.OpenWithoutWriteTimeout(t, catalogtest.StartCredentials(t, 1))
 	var group sync.WaitGroup
 	actual, expected := make([]video.NodeID, 50), make([]video.NodeID, 50)
 	for index := range actual {
