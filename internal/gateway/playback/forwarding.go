@@ -30,6 +30,9 @@ const (
 	homesCheckInterval     = 500 * time.Millisecond
 	// senderLookupTimeout leaves time to ask the owner again within authorizationTimeout.
 	senderLookupTimeout = 300 * time.Millisecond
+	// relayedAuthorizationTimeout exceeds the half of authorizationTimeout within which a running owner answers.
+	// The check of a silent owner's liveness takes 1 s or more, which would leave no time to open the version.
+	relayedAuthorizationTimeout = 700 * time.Millisecond
 )
 
 // ServeForwarded answers a request that another gateway has received, and never forwards it again.
@@ -63,7 +66,13 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	if condition == forwarding.MetadataUnreachable && version != nil {
 		return true, nil // The owner might have to open it.
 	}
-	if isRelayed := s.Forwarder.Relay(writer, request, route, condition); isRelayed || version != nil || condition == forwarding.MetadataUnreachable {
+	firstAttempt := request
+	if request.URL.Path == AuthorizationPath && condition != forwarding.MetadataUnreachable {
+		ctx, cancel := context.WithTimeout(request.Context(), relayedAuthorizationTimeout)
+		defer cancel()
+		firstAttempt = request.WithContext(ctx)
+	}
+	if isRelayed := s.Forwarder.Relay(writer, firstAttempt, route, condition); isRelayed || version != nil || condition == forwarding.MetadataUnreachable {
 		return !isRelayed, nil
 	}
 	// The polls show an outage only after maxSenderPollAge, and the owner may be the only gateway that can serve the stream in it.
