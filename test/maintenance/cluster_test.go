@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -178,6 +180,16 @@ func (f *fixture) waitUntilConverged(otherVersionCount int) {
 		require.Equal(f.t, video.TotalFragments, verification.HealthyFragments, "%+v", verification)
 		require.NoError(f.t, f.checkContent(f.t.Context(), id, content))
 	}
+}
+
+// permanentFilesFS is the data directory of a running node without its temporary files, which may vanish during a copy.
+type permanentFilesFS struct{ fs.FS }
+
+func (p permanentFilesFS) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(p.FS, name)
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		return strings.HasPrefix(entry.Name(), ".") || strings.HasSuffix(entry.Name(), ".tmp")
+	}), err
 }
 
 // corruptCopy inverts one byte in the middle of a home copy, and returns the file's path.

@@ -45,7 +45,7 @@ func TestBadDisksAreRepairedInAClusterOfTwelve(t *testing.T) {
 	f.uploadVideos(3)
 	const rolledBack, emptied = "storage-0", "storage-1"
 	oldDisk := filepath.Join(t.TempDir(), "disk")
-	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(f.GetProcess(rolledBack).DataDirectory)))
+	require.NoError(t, os.CopyFS(oldDisk, permanentFilesFS{os.DirFS(f.GetProcess(rolledBack).DataDirectory)}))
 	require.NoError(t, f.client.DeleteVideo(t.Context(), "video-2"))
 	delete(f.contents, "video-2")
 	f.upload("new")

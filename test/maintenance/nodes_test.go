@@ -42,7 +42,7 @@ func TestDuplicateProcessDoesNotKeepANodeDown(t *testing.T) {
 	f := startFixture(t, 12)
 	f.uploadVideos(1)
 	original, copied, address := f.GetProcess("storage-0"), filepath.Join(t.TempDir(), "copy"), fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t))
-	require.NoError(t, os.CopyFS(copied, os.DirFS(original.DataDirectory)))
+	require.NoError(t, os.CopyFS(copied, permanentFilesFS{os.DirFS(original.DataDirectory)}))
 	ctx, stopDuplicate := context.WithTimeout(t.Context(), convergenceTimeout)
 	defer stopDuplicate()
 	newDuplicate := func() *exec.Cmd {

@@ -66,6 +66,11 @@ func TestReplaceMemberAtNewAddress(t *testing.T) {
 		g.startAndWait(index)
 	}
 	g.requireVideos(records)
+	// The command fails during a transfer of leadership, which follows while one member leads both shards.
+	g.waitUntil(waitTimeout, "two members each lead one shard", func(statuses []catalog.MemberStatus) bool {
+		return len(slices.DeleteFunc(statuses, func(status catalog.MemberStatus) bool { return countLedShards(status) != 1 })) == 2
+	})
+	g.waitUntilServing(g.listAll()...)
 	require.Contains(t, g.requireCatalogCommand("status"), "leader")
 }
 

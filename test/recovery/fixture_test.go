@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -33,10 +34,19 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, storageNodeCount int, controllerFlags ...string) *fixture {
-	return startConfiguredFixture(t, localcluster.Config{
+	f := startConfiguredFixture(t, localcluster.Config{
 		StorageNodes: storageNodeCount, ShardCount: 2,
 		ExtraFlags: map[cluster.Role][]string{cluster.RoleController: append(controllerFlags, "--move-grace=0s")},
 	})
+	// A rebuild needs the rosters, which the leader writes in the background after a new cluster is ready.
+	f.waitUntil(func(t *assert.CollectT) {
+		for _, name := range f.ListNames(cluster.RoleStorage) {
+			roster := markerlog.New(f.GetProcess(name).DataDirectory).ReadRoster()
+			require.Len(t, roster.Names, storageNodeCount, name)
+			require.Equal(t, roster.LastNodeID, roster.Limit, name)
+		}
+	})
+	return f
 }
 
 func startConfiguredFixture(t *testing.T, config localcluster.Config) *fixture {

@@ -1,0 +1,38 @@
+# unreliable_process_tests
+
+A model-run search for intermittent failures in `test/` found these. It repeated the tests on busy cores, also on builds with delayed
+responses, delayed background loops, and a transfer of leadership in every 0.5 s. No assertion changed.
+
+## A paused owner left an authorization no time (product)
+
+**Symptom.** `TestStreamOwners` failed once on saturated cores: an authorization got 503 while the stream's owner was paused.
+
+**Cause.** A gateway finds an owner silent after 1 s plus 6 times its own wake-up delay. That left at most 250 ms of the authorization's 1.25 s to open the version,
+and nothing from a wake-up delay of 42 ms. With 270 ms added to each manifest read, the test failed in 3 of 3 runs.
+
+**Fix.** A gateway that reaches metadata waits 0.7 s for the owner's authorization; a running owner answers or declines within 0.625 s.
+The unchanged test then passes with that delay. `TestSilentOwnerLeavesTimeForALocalAuthorization` fails without the fix.
+
+**Cost.** If an answer takes from 0.7 s to 1.25 s, the gateway now loses that connection and opens the version itself. A stall of over 0.55 s still gives the documented 503.
+
+## Recovery tests could precede the first roster
+
+**Cause.** The leader writes the nodes' rosters in the background, after a new cluster is ready. `TestFileIsHiddenDuringARebuild` kills the controllers after one upload,
+and a takedown in a rebuild correctly gets 503 if no node has a roster. Delaying the publisher by 3 s fails the test.
+
+**Fix.** The fixture of `test/recovery` waits for the rosters. All its tests pass with that delay.
+
+## Two tests copied a running node's temporary files
+
+**Cause.** `TestBadDisksAreRepairedInAClusterOfTwelve` and `TestDuplicateProcessDoesNotKeepANodeDown` copy a data directory in the cluster's first second,
+while the node renames its roster and its peers' directory records. `os.CopyFS` fails if a listed file has vanished, as in 2 of 1,794 copies in a cluster's first 3 s.
+
+**Fix.** The copies omit temporary files.
+
+## `TestReplaceMemberAtNewAddress` raced with the balancing of leaders
+
+**Symptom.** `catalog status` failed with "no leader" in 1 of 5 runs.
+
+**Cause.** 2 s after its restart, a member takes over one of another member's two shards. The test ran the command at about that time.
+
+**Fix.** It first waits until the shards have different leaders.
