@@ -130,8 +130,10 @@ func TestDownload(t *testing.T) {
 	data := generateBytes(1 << 20)
 	record := describeBytes(data)
 	sendHalfAndHang := func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
-		_, _ = writer.Write(data[:len(data)/2])
+		if request.Header.Get("Range") == "bytes=0-" { // A later range arrives if the next gateway exceeds IdleTimeout.
+			writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+			_, _ = writer.Write(data[:len(data)/2])
+		}
 		hang(writer, request)
 	}
 	config := client.Config{IdleTimeout: 500 * time.Millisecond}

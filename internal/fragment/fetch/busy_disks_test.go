@@ -3,6 +3,7 @@ package fetch_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // busyDiskNode is a memoryNode that reports a saturated hard disk.
@@ -65,7 +67,18 @@ func TestOverdueBlockIsNotDecodedFromBusyNodes(t *testing.T) {
 	f, holderIndex := newWindowFixture(t)
 	f.nodes[holderIndex].hiccup.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	var reports sync.WaitGroup
+	defer reports.Wait()
 	defer cancel()
+	// Each cancelled read receives a report from the holder. A silent holder would get heartbeats, and
+	// be replaced as paused if one took 100 ms.
+	cancelledContext, cancelReads := context.WithCancel(ctx)
+	cancelReads()
+	reports.Go(func() {
+		wait.Repeat(ctx, 10*time.Millisecond, func() {
+			_, _ = f.reader.ReadBlock(cancelledContext, f.placement, f.layout, 2, uint8(holderIndex), fetch.Priority{Deadline: getDistantDeadline()})
+		})
+	})
 	_, err := f.reader.ReadBlock(ctx, f.placement, f.layout, 1, uint8(holderIndex), fetch.Priority{Deadline: time.Now().Add(-time.Minute)})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

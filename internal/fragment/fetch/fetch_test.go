@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 )
 
 func TestEveryPolicySurvivesFourBadCopies(t *testing.T) {
@@ -125,14 +126,23 @@ func TestReadOutlastsConnectionsThatFailAtDifferentTimes(t *testing.T) {
 	require.NoError(t, f.readObject(t, 0))
 }
 
+// getDistantDeadline returns a deadline whose read replaces no request before selection.FailureTimeout.
+func getDistantDeadline() time.Time { return time.Now().Add(time.Hour) }
+
 func TestNodePausedInsideAFragmentIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full,no-hedging"), Plaintext: true}, 1_000_000)
 	f.nodes[2].corrupt.Store(true) // Its late bytes would show in the object.
 	f.nodes[2].proxy.PauseAfter(40)
-	object, err := f.reader.ReadObject(t.Context(), f.placement, f.layout, 0, getUrgentPriority())
+	// With this deadline the node has 1 s to start its response. An urgent read would allow 100 ms.
+	object, err := f.reader.ReadObject(t.Context(), f.placement, f.layout, 0, fetch.Priority{Deadline: time.Now().Add(32 * time.Second)})
 	require.NoError(t, err)
-	require.NoError(t, f.readObject(t, 0))
+	// An increase of LocalDelay ends the suspicion unless the silence exceeds the maximum pause timeout.
+	time.Sleep((&selection.Server{LocalDelay: selection.MaxLocalDelay}).GetPauseTimeout())
+	second, err := f.reader.ReadObject(t.Context(), f.placement, f.layout, 0, fetch.Priority{Deadline: getDistantDeadline()})
+	require.NoError(t, err)
+	require.Equal(t, f.objects[0], second.Bytes())
+	second.Release()
 	require.Eventually(t, func() bool { return f.reader.GetServerState(3).Suspected }, testTimeout, time.Millisecond)
 	require.EqualValues(t, 1, f.nodes[2].readCount.Load(), "reads of the suspected node")
 
@@ -204,17 +214,17 @@ func TestManifestIsVerifiedAgainstTheRecord(t *testing.T) {
 func TestBlockIsCopiedOrRebuilt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full"), Lazy: true}, 5000)
-	checkBlock := func(fragment uint8) {
-		block, err := f.reader.ReadBlock(t.Context(), f.placement, f.layout, 0, fragment, fetch.Priority{Background: true})
+	checkBlock := func(fragment uint8, deadline time.Time) {
+		block, err := f.reader.ReadBlock(t.Context(), f.placement, f.layout, 0, fragment, fetch.Priority{Background: true, Deadline: deadline})
 		require.NoError(t, err)
 		require.Equal(t, f.files[fragment], block.Bytes())
 	}
-	checkBlock(10)
+	checkBlock(10, getDistantDeadline())
 	require.EqualValues(t, 1, f.getCounter(t, "dials"))
 	f.nodes[10].corrupt.Store(true)
-	checkBlock(10)
+	checkBlock(10, getDistantDeadline())
 	f.nodes[3].proxy.PauseAfter(0)
-	checkBlock(3)
+	checkBlock(3, time.Time{})
 	require.Equal(t, []video.NodeID{11}, listNodes(&f.badNodes))
 }
 

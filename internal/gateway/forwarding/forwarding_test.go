@@ -122,6 +122,7 @@ func TestUnavailableOwnerHasOneSuccessorUntilItReturns(t *testing.T) {
 		"paused": func(_ http.ResponseWriter, request *http.Request) {
 			_, _ = io.Copy(io.Discard, request.Body)
 			<-request.Context().Done()
+			panic(http.ErrAbortHandler) // A return would send 200, which the sender can read until it closes its socket.
 		},
 		"dead":          func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"older release": http.NotFound,
