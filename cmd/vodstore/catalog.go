@@ -121,6 +121,9 @@ func (c *catalogBackupCommand) Run(ctx context.Context) error {
 }
 
 func (c *catalogBackupCommand) writeBackup(ctx context.Context, store *catalog.Catalog, clusterID string) error {
+	if c.File == "-" {
+		return errors.New("a backup cannot be written to standard output (-), expected the path of a regular file")
+	}
 	path, err := fsync.ResolveOutputPath(c.File)
 	if err != nil {
 		return err

@@ -59,3 +59,9 @@ func TestCatalogBackupKeepsSymbolicLink(t *testing.T) {
 		})
 	}
 }
+
+func TestCatalogBackupRefusesStandardOutput(t *testing.T) {
+	t.Chdir(t.TempDir())
+	command := catalogBackupCommand{File: "-"}
+	require.ErrorContains(t, command.writeBackup(t.Context(), memoryetcd.Start(t, 1).Connect(), "cluster"), "standard output")
+}

@@ -14,3 +14,5 @@ The credentials files share `ResolveOutputPath`, so they also follow a dangling 
 **Cost.** The target's directory must be writable.
 
 **Rejected.** `filepath.EvalSymlinks` fails for a dangling link, so the first backup would still replace it.
+
+**Another case.** `catalog backup - | ssh …` succeeded, piped only its message, and created a file named `-`. That argument is now refused (`TestCatalogBackupRefusesStandardOutput`).
