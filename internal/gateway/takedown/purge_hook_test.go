@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -83,5 +84,44 @@ func TestRecoveredNoticeIsPostedAfterThePurgeDelay(t *testing.T) {
 		hook.deliverDueNotices(ctx, func() time.Time { return now })
 		require.Equal(t, expectedCount, eventCount.Load())
 		now = now.Add(purgeDelay - time.Second)
+	}
+}
+
+// The delete may have committed at the end of the outage, long after it chose the due time of its notice.
+func TestPurgeEventIsRepeatedAfterAMetadataOutage(t *testing.T) {
+	var eventCount atomic.Int32
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { eventCount.Add(1) }))
+	defer receiver.Close()
+	store, ctx := catalogtest.Start(t, 1), t.Context()
+	canceledContext, cancel := context.WithCancel(ctx)
+	cancel()
+	for _, outage := range []string{"None", "FailedClaim", "SlowClaim", "GatewayRestart"} {
+		t.Run(outage, func(t *testing.T) {
+			hook := NewPurgeHook(store, receiver.URL, slog.New(slog.DiscardHandler), func() {})
+			hook.client.Timeout = 0
+			require.NoError(t, catalogtest.Commit(ctx, store, catalogtest.NewRecord(outage, 1)))
+			require.NoError(t, store.DeleteVideo(ctx, outage))
+			now, claimDuration := time.Now().Add(time.Hour), time.Duration(0)
+			getTime := func() time.Time {
+				defer func() { now, claimDuration = now.Add(claimDuration), 0 }()
+				return now
+			}
+			expectedCounts := []int32{1, 0, 1, 0, 0}
+			switch outage {
+			case "None":
+				expectedCounts[2] = 0
+			case "FailedClaim":
+				hook.deliverDueNotices(canceledContext, getTime)
+			case "SlowClaim":
+				claimDuration = purgeDelay - time.Second
+			case "GatewayRestart":
+				hook.Run(canceledContext)
+			}
+			for index, expectedCount := range expectedCounts {
+				hook.deliverDueNotices(ctx, getTime)
+				require.Equal(t, expectedCount, eventCount.Swap(0), "events of poll %d", index)
+				now = now.Add(purgeDelay - time.Second)
+			}
+		})
 	}
 }
