@@ -91,9 +91,7 @@ func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (res
 	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
 		return t.keepVideo(ctx, t.previous.SHA256)
 	case t.stored == nil && !i.Reimport:
-		if reason, err := t.checkFormerPackages(ctx); reason != "" || err != nil {
-			return importResult{Status: statusOmitted, Reason: reason}, err
-		} else if reason, err := t.checkAliases(ctx); reason != "" || err != nil {
+		if reason, err := t.checkOtherIDs(ctx); reason != "" || err != nil {
 			return importResult{Status: statusOmitted, Reason: reason}, err
 		}
 	}
@@ -109,6 +107,14 @@ func (t *titleImport) getVideo(ctx context.Context, id string) (record *api.Vide
 		return err
 	})
 	return record, err
+}
+
+// checkOtherIDs returns why the title is omitted, if storing it would undo a takedown or a change of another video.
+func (t *titleImport) checkOtherIDs(ctx context.Context) (reason string, err error) {
+	if reason, err = t.checkFormerPackages(ctx); reason != "" || err != nil || t.stored != nil || t.Reimport {
+		return reason, err
+	}
+	return t.checkAliases(ctx)
 }
 
 // checkAliases returns why a new title is omitted, if it may have been imported under another ID and then deleted or changed.
@@ -253,11 +259,19 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		precondition = client.Precondition{IfVersion: t.stored.Version, IfPublicRevision: t.publicRevision}
 	}
 	upload := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}
-	uploadContext := client.WithIdempotencyKey(ctx)
+	uploadContext, attemptCount, omissionReason := client.WithIdempotencyKey(ctx), 0, ""
 	err = t.retryWhileBusy(ctx, func() (err error) {
+		attemptCount++
 		// Another run or a failed attempt may have stored the video, and a gateway of v0.6.0 ignores IfNotDeleted.
-		if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) || err != nil && !client.HasStatus(err, http.StatusNotFound) {
+		current, err := t.client.GetVideo(ctx, job.id)
+		if t.isDeletion(err) || err != nil && !client.HasStatus(err, http.StatusNotFound) {
 			return err
+		}
+		// Hours may have passed since checkOtherIDs. If the video has changed, the upload resolves an earlier attempt or is refused.
+		if isUnchanged := err != nil || t.stored != nil && current.Version == t.stored.Version; isUnchanged && attemptCount > 1 {
+			if omissionReason, err = t.checkOtherIDs(ctx); omissionReason != "" || err != nil {
+				return err
+			}
 		}
 		if result.Video, err = upload.sendSource(uploadContext, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
 			if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) {
@@ -277,6 +291,8 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		return t.keepDeletion()
 	case err != nil:
 		return result, err
+	case omissionReason != "":
+		return importResult{Status: statusOmitted, Reason: omissionReason}, nil
 	case t.Replace:
 		t.claims.addClaim(job.id)
 	}
