@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -32,12 +33,20 @@ func (c *DownloadCommand) Run(ctx context.Context, connection *client.Client) er
 	} else if path == os.Stdout.Name() { // The result line would follow the video's bytes.
 		path = "-"
 	}
-	if err := c.download(ctx, connection, record, path); err != nil || path == "-" {
+	if err := c.download(ctx, connection, record, path); err != nil || path == "-" || isStandardOutput(path) {
 		return err
 	}
 	return c.printResult(transferResult{Video: record, ID: record.ID, Path: path}, func(output table) {
 		output.addRow(fmt.Sprintf("downloaded %s to %s: %s, SHA-256 verified", record.ID, path, formatBytes(record.Size)))
 	})
+}
+
+// isStandardOutput reports whether path is another name of standard output, such as /dev/fd/1.
+// On Windows, os.SameFile is true for any two devices or pipes.
+func isStandardOutput(path string) bool {
+	pathInfo, pathErr := os.Stat(path)
+	stdoutInfo, stdoutErr := os.Stdout.Stat()
+	return runtime.GOOS != "windows" && pathErr == nil && stdoutErr == nil && os.SameFile(pathInfo, stdoutInfo)
 }
 
 func (c *DownloadCommand) download(ctx context.Context, connection *client.Client, record *api.Video, path string) error {

@@ -37,7 +37,11 @@ func (f *fixture) testVideoCommands(t *testing.T) {
 	require.Zero(t, f.runCommand(t, clip, "upload", "cli-stdin", "-").exitCode)
 	require.Len(t, decodeJSON[api.VideoList](t, f.requireSuccess(t, "list", "cli-", "--json")).Videos, 3)
 	require.Contains(t, f.runCommand(t, nil, "list", "cli-", "--limit=2").stderr, "--after cli-resumable")
-	for _, output := range []string{"-", "/dev/stdout"} {
+	outputs := []string{"-", "/dev/stdout"}
+	if _, err := os.Stat("/dev/fd/1"); err == nil {
+		outputs = append(outputs, "/dev/fd/1")
+	}
+	for _, output := range outputs {
 		require.Equal(t, string(clip), f.requireSuccess(t, "download", "cli-stdin", output))
 	}
 	require.Contains(t, f.runCommand(t, nil, "upload", "--segment-bytes=1,5MB", path).stderr, `invalid size "1,5MB"`)
