@@ -62,6 +62,10 @@ func (f *fixture) testProxyForwarding(t *testing.T) {
 		assert.Equal(t, http.StatusPartialContent, sendRequest(t, http.MethodGet, origin+path, http.Header{"Range": {"bytes=2-3"}}, nil).status, path)
 		assert.Equal(t, http.StatusPreconditionFailed, sendRequest(t, http.MethodGet, origin+path, http.Header{"Range": {"bytes=2-3"}, "If-Match": {`"old"`}}, nil).status, path)
 		assert.Equal(t, http.StatusNotModified, sendRequest(t, http.MethodGet, origin+path, http.Header{"Range": {"bytes=2-3"}, "If-None-Match": {`"new"`}}, nil).status, path)
+		header := http.Header{"If-Unmodified-Since": {"Sat, 01 Jan 2050 00:00:00 GMT"}}
+		assert.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, origin+path, header, nil).status, path)
+		header.Set("Range", "bytes=2-3")
+		assert.Equal(t, http.StatusPartialContent, sendRequest(t, http.MethodGet, origin+path, header, nil).status, path)
 	}
 }
 
