@@ -319,8 +319,10 @@ func (c *fileChange) parseSelection() (getPatterns func(id string) []string, err
 		if hasVideos == c.All {
 			return nil, errors.New("--pattern needs one of: video IDs, --prefix, --all")
 		}
-		_, err := video.ParsePublicFiles(c.Patterns)
-		return func(string) []string { return c.Patterns }, err
+		if _, err := video.ParsePublicFiles(c.Patterns); err != nil {
+			return nil, err
+		}
+		return func(string) []string { return c.Patterns }, video.CheckNewPatterns(c.Patterns, nil)
 	}
 	if hasVideos || c.All {
 		return nil, errors.New("--from names its videos, so it cannot be combined with video IDs, --prefix or --all")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,8 +61,10 @@ func (c *ImportCommand) Validate() error {
 	case c.ShardIndex >= c.ShardCount:
 		return fmt.Errorf("--shard-index is %d, expected less than --shard-count, %d", c.ShardIndex, c.ShardCount)
 	}
-	_, err := c.parseOptions()
-	return err
+	if _, err := c.parseOptions(); err != nil {
+		return err
+	}
+	return video.CheckNewPatterns(slices.Concat(c.Public, c.Exclude), nil)
 }
 
 func (c *ImportCommand) parseOptions() (options discovery.Options, err error) {

@@ -60,8 +60,10 @@ func (c *UploadCommand) Validate() error {
 			return fmt.Errorf("--if-version: %w", err)
 		}
 	}
-	_, err := video.ParsePublicFiles(addLiteralPatterns(c.Public))
-	return err
+	if _, err := video.ParsePublicFiles(addLiteralPatterns(c.Public)); err != nil {
+		return err
+	}
+	return video.CheckNewPatterns(c.Public, nil)
 }
 
 // transferResult is one line of the output.

@@ -24,6 +24,8 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 	selected, err := readPatterns(writer, request, &body, &body.Patterns, video.ParsePublicFiles)
 	if err != nil {
 		return err
+	} else if err := video.CheckNewPatterns(body.Patterns, nil); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
 	ctx, patterns := request.Context(), body.Patterns
 	lister, err := g.newFileLister(ctx, optionalListingTimeout)

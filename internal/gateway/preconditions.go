@@ -90,6 +90,8 @@ func (g *gateway) parseUploadRequest(request *http.Request, id string, precondit
 	}
 	if _, err := video.ParsePublicFiles(upload.PublicPatterns); err != nil {
 		return upload, api.NewProblem(http.StatusBadRequest, "%s", err)
+	} else if err := video.CheckNewPatterns(upload.PublicPatterns, nil); err != nil {
+		return upload, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
 	if problem := g.checkPrecondition(request.Context(), id, precondition); problem != nil {
 		return upload, problem

@@ -77,6 +77,8 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 	editVersions := func(ctx context.Context, versions []catalog.VersionPatterns) error {
 		if revision := formatPatternRevision(&versions[0]); update.IfRevision != "" && update.IfRevision != revision {
 			return fmt.Errorf("%w: if_revision is %.40q, but the public files of video %q have revision %q", video.ErrPreconditionFailed, update.IfRevision, id, revision)
+		} else if err := video.CheckNewPatterns(update.Patterns, versions[0].Patterns); err != nil {
+			return api.NewProblem(http.StatusBadRequest, "%s", err)
 		} else if update.Additive {
 			return addPublicFiles(ctx, lister, &versions[0], selected)
 		}

@@ -85,6 +85,16 @@ func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 		h.sendResumable(t, "revised", content, []string{api.IfPublicRevisionHeader, "1"}, nil).requireProblem(t, http.StatusPreconditionFailed, "public files")
 		send(t, "revised", content, api.InitialRevision).requireStatus(t, http.StatusCreated)
 	})
+	t.Run("shell negation", func(t *testing.T) {
+		const path, advice = "/v1/videos/negated", "write [^"
+		content, update := generateContent(8, 1000), []byte(`{"patterns":["[!s]*"]}`)
+		h.upload(t, "negated", content)
+		h.send(t, http.MethodPut, path+"?segment_bytes=10000&public=%5B!s%5D*", content).requireProblem(t, http.StatusBadRequest, advice)
+		metadata := "id bmVnYXRlZA==,public " + base64.StdEncoding.EncodeToString([]byte("[!s]*"))
+		h.send(t, http.MethodPost, "/v1/uploads/", nil, "Tus-Resumable", "1.0.0", "Upload-Length", "1000", "Upload-Metadata", metadata).requireProblem(t, http.StatusBadRequest, advice)
+		h.send(t, http.MethodPut, path+"/public-files", update).requireProblem(t, http.StatusBadRequest, advice)
+		h.send(t, http.MethodPost, path+"/hidden-files", update).requireProblem(t, http.StatusBadRequest, advice)
+	})
 	t.Run("deleted ID", func(t *testing.T) {
 		content, send := generateContent(5, 1000), put("?segment_bytes=10000", api.IfNotDeletedHeader)
 		send(t, "deleted", content, "yes").requireProblem(t, http.StatusBadRequest, api.IfNotDeletedHeader)

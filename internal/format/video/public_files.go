@@ -24,6 +24,8 @@ var (
 	firstCharacterPattern = regexp.MustCompile(`(?s)^\\?(.)`)
 	// leadingClassPattern matches a character class of one escaped character.
 	leadingClassPattern = regexp.MustCompile(`^\[(\\.)\]`)
+	// escapeOrClassPattern matches an escaped character or a whole character class.
+	escapeOrClassPattern = regexp.MustCompile(`(?s)\\.|\[(?:\\.|[^\\\]])+\]`)
 )
 
 // PublicFiles selects the files of a package that viewers may fetch although no playlist references
@@ -38,6 +40,22 @@ type PublicFiles struct {
 // ParsePublicFiles validates patterns.
 func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 	return parseLimitedPatterns(patterns, maxPublicPatternBytes)
+}
+
+// CheckNewPatterns refuses a character class such as [!s], which a shell negates, but which matches ! and s here.
+// It accepts the patterns of stored, so that a client can send an existing list back.
+func CheckNewPatterns(patterns, stored []string) error {
+	for _, pattern := range patterns {
+		if !strings.Contains(pattern, "[!") {
+			continue
+		}
+		for _, class := range escapeOrClassPattern.FindAllString(pattern, -1) {
+			if strings.HasPrefix(class, "[!") && class != "[!]" && !slices.Contains(stored, pattern) {
+				return fmt.Errorf(`invalid file pattern %.200q: [! negates no character class; write [^ for that, or \[! for a name with these characters`, pattern)
+			}
+		}
+	}
+	return nil
 }
 
 func parseLimitedPatterns(patterns []string, maxBytes int) (*PublicFiles, error) {

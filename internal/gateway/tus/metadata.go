@@ -62,6 +62,9 @@ func (s *store) prepareMetadata(creation *http.Request, metadata tusd.MetaData) 
 		}
 	}
 	request, problem := parseMetadata(metadata, creation.Header)
+	if err := video.CheckNewPatterns(request.PublicPatterns, nil); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "Upload-Metadata key public: %v", err)
+	}
 	if request.Digest != nil {
 		metadata[digestKey] = api.FormatDigest(request.Digest)
 	}

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestCommandsRefuseShellNegation(t *testing.T) {
+	patterns := []string{"[!s]*"}
+	_, filesErr := (&fileChange{Patterns: patterns, All: true}).parseSelection()
+	for name, err := range map[string]error{
+		"files":            filesErr,
+		"upload":           (&UploadCommand{Public: patterns, Parallel: 1}).Validate(),
+		"import --public":  (&ImportCommand{Public: patterns, Parallel: 1, ShardCount: 1}).Validate(),
+		"import --exclude": (&ImportCommand{Exclude: patterns, Parallel: 1, ShardCount: 1}).Validate(),
+	} {
+		assert.ErrorContains(t, err, "write [^", name)
+	}
+}
