@@ -1,11 +1,13 @@
 package cluster_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -67,4 +70,51 @@ func TestProxyEndsCachedResponsesOfAnIsolatedGateway(t *testing.T) {
 	}
 	time.Sleep(revocationTimeout)
 	assertReadResult(t, responses, io.ErrUnexpectedEOF)
+}
+
+// Every check gets 503, so nginx sends two, repeats each, and ends the response after 4 s.
+func TestProxySendsALinksChecksToOneGateway(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	var origins []string
+	gatewayIndexesByPath := map[string][]int{}
+	for gatewayIndex := range 3 {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if path := request.URL.Path; request.Method == http.MethodHead {
+				mutex.Lock()
+				defer mutex.Unlock()
+				gatewayIndexesByPath[path] = append(gatewayIndexesByPath[path], gatewayIndex)
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			} else if path != "/readyz" {
+				writer.Header().Set("Content-Length", "1000000")
+				_ = http.NewResponseController(writer).Flush() // A failure also ends the context.
+				<-request.Context().Done()
+			}
+		}))
+		t.Cleanup(server.Close)
+		origins = append(origins, server.URL)
+	}
+	mocks := testcluster.Cluster{Cluster: &localcluster.Cluster{}}
+	origin := mocks.StartProxyFor(t, origins...)
+
+	// After a timeout, nginx avoids a gateway for 5 s. Round robin matches in no attempt.
+	var indexes []int
+	for attempt := range 5 {
+		path, startedAt := fmt.Sprint("/play/film/file/token/", attempt), time.Now()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, origin+path, nil)
+		require.NoError(t, err)
+		if received, err := httpClient.Do(request); err == nil { // nginx may end the response before it sends the header.
+			_, _ = io.Copy(io.Discard, received.Body)
+			received.Body.Close()
+		}
+		mutex.Lock()
+		indexes = gatewayIndexesByPath[path]
+		mutex.Unlock()
+		if len(indexes) == 4 && indexes[0] == indexes[2] && indexes[1] != indexes[3] {
+			return
+		} else if elapsed := time.Since(startedAt); elapsed > 4500*time.Millisecond {
+			t.Skipf("the response ended after %s, so nginx's timers may have changed its checks: %v", elapsed, indexes)
+		}
+	}
+	t.Errorf("the checks reached the gateways %v, expected the same for both checks, and different ones for their repetitions", indexes)
 }
