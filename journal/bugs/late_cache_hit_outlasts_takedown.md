@@ -1,0 +1,14 @@
+# A file link's late cache hit outlasts a takedown's 10 s
+
+**Found by** a model-run check of the fix for [cold_gateways_end_open_response](cold_gateways_end_open_response.md). It also shows without that fix.
+
+**Symptom.** nginx began a public file's response from its cache about 7 s after the delete. It ended it 10.6 to 11.4 s after the delete if all gateways were dead, and after 12.5 s if they were paused.
+With running gateways, it took 8.8 to 9.3 s.
+
+**Cause.** `takedown.js` counts the start of a response as a successful check. No gateway takes part in a file link's hit, whose entry can be 8 s old.
+
+**Fix.** None yet. The watch needs the entry's age, and the entry's lifetime must leave time for a check of 4 s.
+
+**Test.** `test/repro/leads/late_cache_hit_outlasts_takedown.py`, which is expected to fail.
+
+**Rejected.** Counting every hit as 8 s old would end valid responses at their first failed check.
