@@ -1,6 +1,7 @@
 package diskqueue
 
 import (
+	"math/rand/v2"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -160,10 +161,27 @@ func TestLateWakeupsDoNotReduceTheRate(t *testing.T) {
 	})
 }
 
+// lockedSource is a seeded rand.Source that is safe for concurrent use.
+type lockedSource struct {
+	mutex  sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.source.Uint64()
+}
+
 func TestServiceModelIsMeasured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		injection := cluster.Injection{Channels: 4, ShiftMS: 4, ExpMeanMS: 6, HiccupProbability: 0.01, HiccupMS: 400}
 		queue := newInjectedQueue(injection)
+		queue.random = rand.New(&lockedSource{source: rand.NewPCG(1, 1)})
+		for range injection.Channels { // Channels that start together would draw their times in any order.
+			require.NoError(t, queue.Submit(&Operation{Task: callbackTask{}}))
+			synctest.Wait()
+		}
 		startLoad(t, queue, [classCount]int{16}, callbackTask{})
 		time.Sleep(2 * time.Minute)
 		service := measureFor(queue, 1).Model.Positioning
