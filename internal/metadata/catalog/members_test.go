@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -134,4 +135,30 @@ func TestScanNamesTheRequiredEtcdVersion(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	require.ErrorContains(t, client.CheckScanSupport(t.Context()), "shard 1: expected etcd 3.7 or later")
+}
+
+// electingMember fails its first RangeStream as a member does whose leader changes.
+type electingMember struct {
+	listingMember
+	hasFailed atomic.Bool
+}
+
+func (m *electingMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	if !m.hasFailed.Swap(true) {
+		return errors.New("etcdserver: leader changed")
+	}
+	return m.listingMember.RangeStream(request, stream)
+}
+
+func TestSnapshotScanStartsAgainAfterALeaderChange(t *testing.T) {
+	member := &electingMember{listingMember: listingMember{record: &video.Record{ID: "pilot"}}}
+	client, err := Connect(Endpoints{Shards: [][]string{serveMembers(t, member)}})
+	require.NoError(t, err)
+	defer client.Close()
+	entryCount := 0
+	require.NoError(t, streamSnapshot(t.Context(), client.shards[0], recordRange, func(*mvccpb.KeyValue) error {
+		entryCount++
+		return nil
+	}))
+	require.Equal(t, 1, entryCount)
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -119,12 +120,18 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 	defer stallTimer.Stop()
 	member := pb.NewKVClient(s.members.connections[s.members.preferred.Load()])
 	var consumeErr error
-	err := receiveRange(ctx, member, keys.newRequest(), func(chunk []*mvccpb.KeyValue) bool {
+	hasChunk := false
+	consumeChunk := func(chunk []*mvccpb.KeyValue) bool {
 		stallTimer.Stop()
-		consumeErr = consume(chunk)
+		hasChunk, consumeErr = true, consume(chunk)
 		stallTimer.Reset(scanStallTimeout)
 		return consumeErr == nil
-	})
+	}
+	err := receiveRange(ctx, member, keys.newRequest(), consumeChunk)
+	// A member refuses the reads that wait for its leader when that changes. stallTimer bounds the repetitions.
+	for !hasChunk && errors.Is(rpctypes.Error(err), rpctypes.ErrLeaderChanged) {
+		err = receiveRange(ctx, member, keys.newRequest(), consumeChunk)
+	}
 	switch {
 	case err == nil:
 		return consumeErr
