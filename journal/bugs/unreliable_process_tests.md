@@ -36,3 +36,21 @@ while the node renames its roster and its peers' directory records. `os.CopyFS` 
 **Cause.** 2 s after its restart, a member takes over one of another member's two shards. The test ran the command at about that time.
 
 **Fix.** It first waits until the shards have different leaders.
+
+## A data race on the members' identity
+
+**Symptom.** The race detector failed `test/metadata` in 1 of 6 runs.
+
+**Cause.** Five tests edit the addresses or the shard count in the credentials that their catalog client reads at each reconnection to a killed member.
+Delays around the edit showed the race in 2 of 2 runs.
+
+**Fix.** The client loads its own credentials.
+
+## A backup failed during a transfer of leadership (product)
+
+**Symptom.** With frequent transfers, `catalog backup` failed with "no answer from a majority of its 3 members: etcdserver: leader changed", although all members ran.
+The recovery tests take their backups at about the time of a new cluster's first transfer.
+
+**Cause.** etcd refuses the reads that are waiting when the leader changes. Other reads repeat their request, but a snapshot scan did not.
+
+**Fix.** A scan that has received nothing repeats its request after that error, for at most 5 s. `TestSnapshotScanStartsAgainAfterALeaderChange` fails without the fix.

@@ -62,13 +62,20 @@ func newMemberGroup(t testing.TB, memberCount, shardCount int) *memberGroup {
 	var err error
 	g.identity, err = credentials.Create(filepath.Join(g.directory, "credentials"), shardCount, members)
 	require.NoError(t, err)
-	g.client, g.httpClient = catalogtest.Open(t, g.identity), control.NewHTTPClient(g.identity.NewTLSConfig())
+	g.client, g.httpClient = g.openCatalog(), control.NewHTTPClient(g.identity.NewTLSConfig())
 	t.Cleanup(func() {
 		g.kill(g.listAll()...)
 		g.checkLogs()
 	})
 	g.initialize(g.listAll()...)
 	return g
+}
+
+// openCatalog gives the client its own credentials, because it reads them at each reconnection, and tests edit g.identity.
+func (g *memberGroup) openCatalog() *catalog.Catalog {
+	loaded, err := credentials.Load(g.identity.Directory)
+	require.NoError(g.t, err)
+	return catalogtest.Open(g.t, loaded)
 }
 
 func startMemberGroup(t testing.TB, memberCount, shardCount int) *memberGroup {
@@ -233,7 +240,7 @@ func (g *memberGroup) emptyDisk(indexes ...int) {
 // saveIdentity stores the edited g.identity, as an operator does, and reconnects the client.
 func (g *memberGroup) saveIdentity() {
 	writeIdentity(g.t, g.identity.Directory, g.identity.Identity)
-	g.client = catalogtest.Open(g.t, g.identity)
+	g.client = g.openCatalog()
 }
 
 func writeIdentity(t testing.TB, directory string, identity credentials.Identity) {
