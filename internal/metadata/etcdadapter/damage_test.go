@@ -8,9 +8,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -23,7 +25,7 @@ import (
 )
 
 var (
-	damageCount = flag.Int("damage-count", 40, "number of damaged pages of each kind")
+	damageCount = flag.Int("damage-count", 40, "minimum number of damaged pages of each kind")
 	pageBytes   = os.Getpagesize()
 )
 
@@ -70,16 +72,36 @@ func writeHistory(t *testing.T, database backend.Backend, store mvcc.KV) (images
 		if step%3 == 1 {
 			compactStore(t, store, store.Rev()-40)
 		}
-		database.BatchTx().LockOutsideApply()
-		schema.UnsafeUpdateConsistentIndexForce(database.BatchTx(), uint64(step+1), 1)
-		database.BatchTx().Unlock()
-		images = append(images, takeImage(t, database))
+		images = append(images, takeImageAtIndex(t, database, step+1))
 	}
 	return images
 }
 
-// damageKinds change one page of image. earlier is an older image of the same database.
-var damageKinds = map[string]func(random *rand.Rand, page []byte, offset int, image, earlier []byte){
+// writeHistoryWithReusedPages is writeHistory with a last step whose entries are in pages that earlier
+// entries have used. Without it, the timing of etcd's commits decides whether any page in use has a stale version.
+func writeHistoryWithReusedPages(t *testing.T, database *checkedBackend, store mvcc.KV) [][]byte {
+	images := writeHistory(t, database, store)
+	// etcd closes its old read transactions in goroutines. The next commit then releases the compacted pages.
+	file := *getPrivateField[*bolt.DB](database.Backend, "db")
+	require.Eventually(t, func() bool { return file.Stats().OpenTxN == 1 }, time.Minute, time.Millisecond)
+	database.ForceCommit()
+	for index := range 30 {
+		store.Put(fmt.Append(nil, "last-key-", index), bytes.Repeat([]byte{byte(index + 1)}, pageBytes/5), lease.NoLease)
+	}
+	return append(images, takeImageAtIndex(t, database, len(images)+1))
+}
+
+func takeImageAtIndex(t *testing.T, database backend.Backend, appliedIndex int) []byte {
+	database.BatchTx().LockOutsideApply()
+	schema.UnsafeUpdateConsistentIndexForce(database.BatchTx(), uint64(appliedIndex), 1)
+	database.BatchTx().Unlock()
+	return takeImage(t, database)
+}
+
+// damageFunc changes one page of image. earlier is an older image of the same database.
+type damageFunc func(random *rand.Rand, page []byte, offset int, image, earlier []byte)
+
+var damageKinds = map[string]damageFunc{
 	"inverted bit": func(random *rand.Rand, page []byte, _ int, _, _ []byte) {
 		page[random.IntN(len(bytes.TrimRight(page[1:], "\x00"))+1)] ^= 1 << random.IntN(8)
 	},
@@ -93,6 +115,17 @@ var damageKinds = map[string]func(random *rand.Rand, page []byte, offset int, im
 	"misdirected write": func(random *rand.Rand, page []byte, _ int, image, _ []byte) {
 		copy(page[8:], image[random.IntN(len(image)/pageBytes)*pageBytes+8:]) // with a valid page ID
 	},
+}
+
+// buildDamagedPage returns a damaged copy of the page at offset, from a random one of earlierImages that changes it.
+func buildDamagedPage(random *rand.Rand, damagePage damageFunc, offset int, image []byte, earlierImages [][]byte) []byte {
+	page := bytes.Clone(image[offset:][:pageBytes])
+	for _, index := range random.Perm(len(earlierImages)) {
+		if damagePage(random, page, offset, image, earlierImages[index]); !bytes.Equal(page, image[offset:][:pageBytes]) {
+			break
+		}
+	}
+	return page
 }
 
 func readEntries(t *testing.T, store mvcc.KV) (entries []string) {
@@ -114,7 +147,7 @@ func scanRevisions(snapshot databaseSnapshot) (revisions []string) {
 
 func TestInstallAcceptsOnlyIntactContent(t *testing.T) {
 	database, store, closeStore := openTestStore(t, newTestFiles(t, 0))
-	images := writeHistory(t, database, store)
+	images := writeHistoryWithReusedPages(t, database, store)
 	expectedEntries, expectedRevisions := readEntries(t, store), scanRevisions(database.openRevisions())
 	require.NoError(t, database.damage.getError())
 	closeStore()
@@ -122,10 +155,10 @@ func TestInstallAcceptsOnlyIntactContent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			files, random, refusedCount := newTestFiles(t, 0), rand.New(rand.NewPCG(2, 0)), 0
-			for range *damageCount {
-				image := bytes.Clone(images[len(images)-1])
-				offset := random.IntN(len(image)/pageBytes) * pageBytes
-				damagePage(random, image[offset:][:pageBytes], offset, image, images[random.IntN(len(images)-1)])
+			pageCount := len(images[len(images)-1]) / pageBytes
+			for index := range max(*damageCount, pageCount) {
+				image, offset := bytes.Clone(images[len(images)-1]), index%pageCount*pageBytes
+				copy(image[offset:], buildDamagedPage(random, damagePage, offset, image, images[:len(images)-1]))
 				if err := files.Install(bytes.NewReader(image), uint64(len(images))); err != nil {
 					require.ErrorAs(t, err, new(*DamageError))
 					refusedCount++
@@ -173,7 +206,7 @@ func TestOpenDatabaseGivesRightContentOrReportsDamage(t *testing.T) {
 			files, random, reportCount := newTestFiles(t, 0), rand.New(rand.NewPCG(3, 0)), 0
 			database, store, closeStore := openTestStore(t, files)
 			defer closeStore()
-			images := writeHistory(t, database, store)
+			images := writeHistoryWithReusedPages(t, database, store)
 			expectedEntries, expectedRevisions := readEntries(t, store), scanRevisions(database.openRevisions())
 			file, err := os.OpenFile(datadir.ToBackendFileName(files.Directory), os.O_RDWR, 0)
 			require.NoError(t, err)
@@ -185,14 +218,14 @@ func TestOpenDatabaseGivesRightContentOrReportsDamage(t *testing.T) {
 					assert.Equal(t, expected, actual)
 				}
 			}
-			for range *damageCount {
+			dataPageCount := int(database.Size())/pageBytes - 2
+			for index := range max(*damageCount, dataPageCount) {
 				snapshot, image := database.openRevisions(), make([]byte, database.Size())
 				assert.Equal(t, expectedEntries, readEntries(t, store))
 				_, err := file.ReadAt(image, 0)
 				require.NoError(t, err)
-				offset := (2 + random.IntN(len(image)/pageBytes-2)) * pageBytes
-				page := bytes.Clone(image[offset:][:pageBytes])
-				damagePage(random, page, offset, image, images[random.IntN(len(images))])
+				offset := (2 + index%dataPageCount) * pageBytes
+				page := buildDamagedPage(random, damagePage, offset, image, images)
 				if !mayFormCycle(page, offset, image) {
 					_, err = file.WriteAt(page, int64(offset))
 					require.NoError(t, err)
