@@ -15,6 +15,7 @@ Each case was a fault of the test. Each fixed test failed 3 of 3 runs with the i
 Five mutants of `internal/fragment/fetch` fail its three tests both before and after the changes: decoding every overdue block, disregarding the backlog of spare nodes,
 selecting suspected nodes, reusing an output that a cancelled receive may write, and decoding a block that was copied.
 `TestNodePausedInsideAFragmentIsReplaced` now checks that a node is avoided after 5 s of silence, instead of directly after its replacement. Its first read still needs the response to start within 1 s.
+A mutant that selects a silent node for 1 s after its pause timeout therefore passed it. `TestSilentNodeIsNoCandidateAfterItsPauseTimeout` checks that limit with an explicit time, and fails with the mutant.
 
 **Open.** `TestConnectPeersIsNotBlockedByPausedOrDeadNodes` failed in 1 of 44 runs with the patched runtime, and in none of 26 without.
 By reading, `ConnectPeers` correctly returns when no dial has ended for 500 ms, so the test fails if a running node's handshake stalls that long.
