@@ -1,8 +1,8 @@
 package diskqueue
 
 import (
-	"math/rand/v2"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
