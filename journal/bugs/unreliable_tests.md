@@ -1,6 +1,7 @@
 # unreliable_tests
 
 Open: on saturated cores, a repair or a rebalance can miss its test's limit. The cases below are fixed, and were faults of the tests.
+See also [unreliable_controller_tests](unreliable_controller_tests.md).
 
 ## A data race in `TestUndecodableKeysStopNoLoop`
 
@@ -45,9 +46,6 @@ The test now also fails if nginx abandons an attempt within 7.5 s of the request
 
 **Fix.** The pattern of `rebuild-without-late-nodes` is longer. A model's independent check found that it makes the same change to the same line as before,
 and that the tests of `internal/controller/recovery` fail if the second comparison is mutated.
-
-**Open.** `TestSlowMovesAreNotPlannedTwice` failed once on saturated cores, in `fakeCluster.addNode`: the second node got ID 3. The fixture needs consecutive IDs.
-By reading, a registration whose write is retried allocates another ID, which the catalog allows.
 
 ## Repairs exceeded the limit of `TestAllFeatures`
 
