@@ -214,8 +214,8 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		}
 		unmatched := listUnmatchedPatterns(slices.Clone(required), slices.Concat(files.Unreferenced, changed))
 		err = resolveUnmatchedPatterns(ctx, connection, id, files, unmatched)
-		if err == nil && len(unmatched) < len(required) { // A retained version may have a matched name in another form.
-			err = hidePatterns(removeExactPaths(listOtherNormalForms(required), files.Unreferenced))
+		if err == nil && len(unmatched) < len(required) { // Another version may have a matched name in another form.
+			err = hidePatterns(listEquivalentPatterns(required, files.Unreferenced))
 		}
 		files.Unreferenced = changed
 		return files, err
@@ -244,6 +244,26 @@ func removeExactPaths(patterns []string, files []api.UnreferencedFile) []string 
 	return slices.DeleteFunc(patterns, func(pattern string) bool { return isExactPath[pattern] })
 }
 
+// listEquivalentPatterns is listOtherNormalForms without the exact paths that files has beside the given ones.
+func listEquivalentPatterns(patterns []string, files []api.UnreferencedFile) []string {
+	absent := removeExactPaths(slices.Clone(patterns), files)
+	otherForms := slices.Concat(listOtherNormalForms(absent), removeExactPaths(listOtherNormalForms(patterns), files))
+	slices.Sort(otherForms)
+	return slices.Compact(otherForms)
+}
+
+// patternPart matches a character class, or the text up to the next one.
+var patternPart = regexp.MustCompile(`\[(\\.|[^\]])*\]?|(\\.|[^\[])+`)
+
+func normalizeOutsideClasses(pattern string, form norm.Form) string {
+	return patternPart.ReplaceAllStringFunc(pattern, func(part string) string {
+		if part[0] == '[' {
+			return part
+		}
+		return form.String(part)
+	})
+}
+
 // nonASCIIClass matches a pattern with a character class that normalization can change: in NFD, [ä] also selects a.
 var nonASCIIClass = regexp.MustCompile(`^(\\.|[^\\])*\[(\\.|[^\]])*[^[:ascii:]]`)
 
@@ -255,6 +275,9 @@ func listOtherNormalForms(patterns []string) (otherForms []string) {
 			case other == pattern:
 			case nonASCIIClass.MatchString(pattern):
 				otherForms = append(otherForms, formatLiteralPattern(other))
+				if other = normalizeOutsideClasses(pattern, form); other != pattern {
+					otherForms = append(otherForms, other)
+				}
 			default:
 				otherForms = append(otherForms, addLiteralPatterns([]string{other})...)
 			}

@@ -24,8 +24,10 @@ func TestHideSelectsEquivalentNames(t *testing.T) {
 	}{
 		"AllVideos":       {pattern: composed, selectsAll: true, current: []string{decomposed, "a.jpg"}, expected: []string{decomposed}},
 		"RetainedVersion": {pattern: composed, current: []string{composed}, retained: []string{decomposed}, expected: []string{composed, decomposed}},
+		"CurrentVersion":  {pattern: composed, current: []string{decomposed}, retained: []string{composed}, expected: []string{composed, decomposed}},
 		"DistinctFiles":   {pattern: composed, current: []string{composed, decomposed}, expected: []string{composed}},
 		"CharacterClass":  {pattern: "[\u00e4]*", isUnlisted: true, current: []string{composed, "a.jpg", "[a\u0308].jpg"}, expected: []string{composed, "[a\u0308].jpg"}},
+		"TextBesideClass": {pattern: "[b\u00e4]" + composed, selectsAll: true, current: []string{"a" + decomposed, "b" + decomposed}, expected: []string{"b" + decomposed}},
 		"ASCIIClass":      {pattern: "[12]" + composed, isUnlisted: true, current: []string{"1" + decomposed}, expected: []string{"1" + decomposed}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -46,8 +48,13 @@ func TestHideSelectsEquivalentNames(t *testing.T) {
 				assert.NoError(t, json.NewDecoder(request.Body).Decode(&input))
 				selected, err := video.ParsePublicFiles(input.Patterns)
 				assert.NoError(t, err)
-				hiddenPaths = append(hiddenPaths, slices.DeleteFunc(slices.Concat(test.current, test.retained), func(path string) bool { return !selected.Contains(path) })...)
-				assert.NoError(t, json.NewEncoder(writer).Encode(api.HiddenFiles{Unlisted: test.isUnlisted}))
+				result := api.HiddenFiles{Unlisted: test.isUnlisted}
+				for _, path := range slices.Concat(test.current, test.retained) {
+					if selected.Contains(path) {
+						hiddenPaths, result.Hidden = append(hiddenPaths, path), append(result.Hidden, api.UnreferencedFile{Path: path})
+					}
+				}
+				assert.NoError(t, json.NewEncoder(writer).Encode(result))
 			})
 			gateway := httptest.NewServer(mux)
 			connection, err := client.New(client.Config{Gateways: []string{gateway.URL}, Token: "token"})
