@@ -18,6 +18,7 @@ func TestStatements(t *testing.T) {
 	f := startFixture(t)
 	t.Run("StartingServer", f.testStartingServerIsNotUp)
 	t.Run("StoppedDrainedServer", f.testStoppedDrainedServerIsDown)
+	t.Run("MemberName", f.testServerWithTheNameOfAMemberIsSelected)
 	t.Run("OverdueStatus", f.testOverdueStatusIsNoGatewayFailure)
 	t.Run("RefusedFile", f.testCancelOfRefusedFileHasNoNotice)
 }
@@ -72,4 +73,12 @@ func (f *fixture) testCancelOfRefusedFileHasNoNotice(t *testing.T) {
 		browser.WaitUntil(`document.querySelector(".upload .bad")`)
 		require.Equal(t, hasNotice, testbrowser.Evaluate[bool](browser, `document.querySelector(".upload > button").click(), document.body.innerText.includes("Check whether it was stored")`), status)
 	}
+}
+
+func (f *fixture) testServerWithTheNameOfAMemberIsSelected(t *testing.T) {
+	browser := f.openWithNodes(t, api.Node{Name: "a", Role: "metadata", State: api.NodeUp}, api.Node{Name: "a", Role: "storage", State: api.NodeDrained, Down: true})
+	browser.Do(chromedp.Click(`//a[.="Fleet"]`))
+	browser.WaitForText("0 draining")
+	testbrowser.Evaluate[bool](browser, `document.querySelector('button[title^="a:"]').click(), true`)
+	require.Equal(t, "a down drained", testbrowser.Evaluate[string](browser, `document.querySelector(".server h2").innerText`))
 }

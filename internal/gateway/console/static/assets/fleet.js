@@ -55,7 +55,8 @@ export function createFleetPage(selectedName, signal) {
     const metric = metrics[metricSelect.value];
     const servers = nodes.filter((node) => node.role === "storage");
     const ranked = servers.toSorted((a, b) => (measureNode(b, metric) ?? -1) - (measureNode(a, metric) ?? -1));
-    const selected = nodes.find((node) => node.name === selectedName) ?? ranked.find((node) => isSearching && node.name.includes(selectedName));
+    // A storage node may have the name of a metadata member, which precedes it in the list.
+    const selected = [...servers, ...nodes].find((node) => node.name === selectedName) ?? ranked.find((node) => isSearching && node.name.includes(selectedName));
     isSearching &&= !selected;
     selectedName = selected?.name ?? selectedName;
     summary.textContent = formatCount(servers.length, "storage node");
