@@ -217,6 +217,11 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		if err == nil && len(unmatched) < len(required) { // Another version may have a matched name in another form.
 			err = hidePatterns(listEquivalentPatterns(required, files.Unreferenced))
 		}
+		if err == nil && c.Change.Selection.JSON && len(listOtherNormalForms(required)) > 0 { // Their hide has outdated files.Patterns.
+			if files, err = connection.GetPublicFiles(ctx, id); err != nil {
+				return nil, err
+			}
+		}
 		files.Unreferenced = changed
 		return files, err
 	})

@@ -69,3 +69,18 @@ func TestHideSelectsEquivalentNames(t *testing.T) {
 		})
 	}
 }
+
+func TestHideReadsItsJSONOutputAfterTheLastChange(t *testing.T) {
+	var methods []string
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		methods = append(methods, request.Method)
+		assert.NoError(t, json.NewEncoder(writer).Encode(api.PublicFiles{Unreferenced: []api.UnreferencedFile{{Path: "\u00e4.jpg"}}}))
+	}))
+	connection, err := client.New(client.Config{Gateways: []string{gateway.URL}, Token: "token"})
+	require.NoError(t, err)
+	command := filesHideCommand{fileChange{Patterns: []string{"\u00e4*"}}}
+	command.Change.Selection.IDs, command.Change.Selection.JSON = []string{"film"}, true
+	assert.NoError(t, command.Run(t.Context(), connection))
+	gateway.Close()
+	require.Equal(t, http.MethodGet, methods[len(methods)-1])
+}
