@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -65,5 +66,47 @@ func TestDryRunAcceptsSecondKeyAfterDamagedKey(t *testing.T) {
 	if err := predictResult(5000); err != nil {
 		require.ErrorContains(t, err, "another key of this import")
 		t.Skipf("known issue dry_run_fails_identical_source: %v", err)
+	}
+}
+
+func TestImportKeepsTheHideOfAFileThatWasRemovedAndRestored(t *testing.T) {
+	var mutex sync.Mutex
+	var versions []api.Video
+	var files api.PublicFiles
+	run := newMockImporter(t, func(writer http.ResponseWriter, request *http.Request) {
+		content, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case request.Method == http.MethodPut:
+			files = api.PublicFiles{Revision: api.InitialRevision, HasPredecessor: len(versions) > 0}
+			if len(versions) == 0 { // The poster is hidden after the first upload.
+				files.Revision, files.Unreferenced = "7", []api.UnreferencedFile{{Path: "poster.jpg"}}
+			}
+			versions = append(versions, api.Video{ID: "film", Version: fmt.Sprint(len(versions)), SHA256: fmt.Sprintf("%x", sha256.Sum256(content))})
+		case len(versions) == 0:
+			writer.WriteHeader(http.StatusNotFound)
+			return
+		case request.URL.Path == "/v1/videos/film/public-files":
+			assert.NoError(t, json.NewEncoder(writer).Encode(files))
+			return
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(versions[len(versions)-1]))
+	})
+	importFiles := func(paths ...string) importResult {
+		title := &discovery.Title{ID: "film", Name: "film/"}
+		for _, path := range paths {
+			title.Members = append(title.Members, discovery.Member{File: discovery.File{Name: title.Name + path, Size: 1}, Path: path})
+		}
+		result, err := run.importTitle(t.Context(), title)
+		require.NoError(t, err)
+		return result
+	}
+	require.Equal(t, statusUploaded, importFiles("a.m3u8", "poster.jpg").Status)
+	require.Equal(t, statusOmitted, importFiles("a.m3u8", "b.m3u8", "poster.jpg").Status)
+	require.Equal(t, statusUploaded, importFiles("a.m3u8").Status)
+	if importFiles("a.m3u8", "b.m3u8", "poster.jpg").Status == statusUploaded {
+		t.Skip("known issue import_publishes_hidden_file_of_retained_version: poster.jpg was uploaded with --public '*.jpg'")
 	}
 }
