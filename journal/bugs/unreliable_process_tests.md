@@ -54,3 +54,12 @@ The recovery tests take their backups at about the time of a new cluster's first
 **Cause.** etcd refuses the reads that are waiting when the leader changes. Other reads repeat their request, but a snapshot scan did not.
 
 **Fix.** A scan that has received nothing repeats its request after that error, for at most 5 s. `TestSnapshotScanStartsAgainAfterALeaderChange` fails without the fix.
+
+## Open: three tests of `test/cluster` on saturated cores
+
+With the race detector in the nodes, and 8 of these tests beside two other packages on 9 cores, one run had three failures:
+nginx ended responses that `TestDeleteEndsCachedResponsesOfTheProxy` and `TestProxyEndsOnlyTruncatedResponsesOfAStoredVideo` expected to continue,
+and `TestStreamOwners` counted an additional catalog lookup, in a subtest that took 18 s instead of 1.5 s.
+
+By reading, each is a documented reaction to a late or overloaded gateway; this is not proved. The additional lookup may follow from the 0.7 s limit above.
+The unchanged tests then passed 4 of 4 runs with 5 tests on those cores.
