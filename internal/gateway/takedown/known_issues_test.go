@@ -35,3 +35,35 @@ func TestPurgeEventFollowsTheMarkersOfARepeatedDelete(t *testing.T) {
 		t.Skip("known issue late_commit_posts_purge_event_early: no event follows the first markers of the delete")
 	}
 }
+
+func TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother(t *testing.T) {
+	store := catalogtest.Start(t, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var hasEvent, isBlocked atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		hasEvent.Store(true)
+		cancel()
+	}))
+	defer receiver.Close()
+	hook, videoID := NewPurgeHook(store, receiver.URL, slog.New(slog.DiscardHandler), func() {}), "pilot"
+	for shardIndex := range store.ShardCount() {
+		for store.GetShardIndex(videoID) != shardIndex {
+			videoID += "0"
+		}
+		require.NoError(t, catalogtest.Commit(ctx, store, catalogtest.NewRecord(videoID, 1)))
+		require.NoError(t, store.DeleteVideo(ctx, videoID))
+	}
+	// The first poll blocks in the clock, where the call timeout cannot end it.
+	store.SetClock(func() time.Time {
+		if !isBlocked.Swap(true) {
+			<-ctx.Done()
+		}
+		return time.Now().Add(time.Hour)
+	})
+	defer time.AfterFunc(2*purgePollInterval, cancel).Stop()
+	hook.Run(ctx)
+	if !hasEvent.Load() {
+		t.Skip("known issue unavailable_shard_delays_purge_events, known issue unpolled_shard_misses_outage: no other shard is polled during a blocked poll")
+	}
+}
