@@ -59,10 +59,10 @@ The backlog reached 3,072 copies, and the cores repaired about 30 a second. An i
 The samples also showed [audit_reports_new_video_unreadable](audit_reports_new_video_unreadable.md).
 On 9 cores, the unchanged test passed with that seed on `5dd019f`.
 
-## `TestStreamOwners` depends on speed
+## `TestStreamOwners` got a 503
 
-**Open.** With all packages' tests on 11 cores, it failed once: an authorization got 503 while the stream's owner was paused.
-By reading, a gateway that waits for the owner has half of its 1.25 s left to open the version, and otherwise refuses. The test is unchanged.
+**Symptom.** With all packages' tests on 11 cores, it failed once: an authorization got 503 while the stream's owner was paused.
+By reading, a gateway that waits for the owner has half of its 1.25 s left to open the version, and otherwise refuses. This was [the product's fault](unreliable_process_tests.md), and is fixed.
 
 ## A background write consumed an injected error
 
