@@ -63,3 +63,15 @@ and `TestStreamOwners` counted an additional catalog lookup, in a subtest that t
 
 By reading, each is a documented reaction to a late or overloaded gateway; this is not proved. The additional lookup may follow from the 0.7 s limit above.
 The unchanged tests then passed 4 of 4 runs with 5 tests on those cores.
+
+## Open: the README's test command on 8 cores
+
+On `49cfb92`, `go test ./...` ran 8 packages at once on 8 cores of a busy machine, and four tests failed. CI, which runs 4 packages at once on 32 cores, had passed them on the same product code.
+A shortage of CPU time is the likely cause, but is not proved. The tests are unchanged.
+
+| Test | Failure |
+| --- | --- |
+| `TestAllFeatures` | Within 30 s, 3 uploads and 4 file reads got 503. It recorded 62 shortages of CPU time, and no lost write or wrong byte. |
+| `TestSegmentOfSeveralObjectsIsRelayedWithoutMetadata` | The segment got 503. |
+| `TestLadderOnPhysicalDisksThroughARollingRestart` | The number of viewers differed by 30.2% from the expected one, with a limit of 30%. |
+| `TestStalePages/Delete` | The page did not change after the click on "Show the current version". |
