@@ -67,7 +67,7 @@ The unchanged tests then passed 4 of 4 runs with 5 tests on those cores.
 ## Open: the README's test command on 8 cores
 
 On `49cfb92`, `go test ./...` ran 8 packages at once on 8 cores of a busy machine, and four tests failed. CI, which runs 4 packages at once on 32 cores, had passed them on the same product code.
-A shortage of CPU time is the likely cause, but is not proved. The tests are unchanged.
+A shortage of CPU or disk time is the likely cause, but is not proved. The tests are unchanged.
 
 | Test | Failure |
 | --- | --- |
@@ -75,3 +75,6 @@ A shortage of CPU time is the likely cause, but is not proved. The tests are unc
 | `TestSegmentOfSeveralObjectsIsRelayedWithoutMetadata` | The segment got 503. |
 | `TestLadderOnPhysicalDisksThroughARollingRestart` | The number of viewers differed by 30.2% from the expected one, with a limit of 30%. |
 | `TestStalePages/Delete` | The page did not change after the click on "Show the current version". |
+
+A concurrent 15-minute run of `TestAllFeatures` (seed 9302, 9 other cores, the same disk) failed too, with four 503s among 280,803 requests.
+Three of them fell within the same 18 s as all seven above, which suggests a stall of the shared disk. The fourth was a minute earlier. The run was not repeated.
