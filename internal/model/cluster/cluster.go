@@ -40,7 +40,7 @@ const (
 	CountLogFormatLevel      = 3 // the log of view counts
 	PathDigestFormatLevel    = 3 // video.BuildDigestPatterns
 	SourceNameFormatLevel    = 4 // video.Record.SourceName
-	FormatLevel              = 4
+	FormatLevel              = 5
 )
 
 // Node is the registration of a storage node, gateway or controller.

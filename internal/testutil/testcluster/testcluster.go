@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -110,10 +109,15 @@ func (c *Cluster) AssignZones(t testing.TB, zoneCount int) [][]string {
 }
 
 // GetModuleDirectory returns the root of the source tree.
-func GetModuleDirectory() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", "..")
-}
+func GetModuleDirectory() string { return findModuleDirectory() }
+
+var findModuleDirectory = sync.OnceValue(func() string {
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		panic(fmt.Errorf("go list -m: %w", err))
+	}
+	return strings.TrimSpace(string(output))
+})
 
 // BuildExecutable returns the path of the vodstore binary, built from the source tree once for
 // each test process. GOFLAGS=-race applies the race detector to the nodes as well.
