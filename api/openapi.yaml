@@ -355,19 +355,6 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
         default: {$ref: "#/components/responses/Problem"}
 
-  /v1/videos/{id}/convert:
-    parameters: [{$ref: "#/components/parameters/VideoID"}]
-    post:
-      operationId: convertVideo
-      summary: Store an interleaved package by rendition, keeping its version and URLs
-      description: 409 until every node is upgraded; 412 if the video is replaced or deleted meanwhile.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
-      responses:
-        "200":
-          description: The video has the current layout.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Conversion"}}}
-        default: {$ref: "#/components/responses/Problem"}
-
   /v1/uploads/:
     post:
       operationId: createUpload
@@ -770,12 +757,6 @@ components:
     UnreferencedFiles:
       type: array
       items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}}}
-    Conversion:
-      type: object
-      required: [video_id, converted]
-      properties:
-        video_id: {type: string}
-        converted: {type: boolean, description: False if the video needed no conversion.}
     Link:
       type: object
       required: [path]

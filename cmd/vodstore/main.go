@@ -41,7 +41,6 @@ type commandLine struct {
 	Status     cli.StatusCommand     `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
 	AtRisk     cli.AtRiskCommand     `cmd:"" group:"Operations" help:"List the videos that lack fragments or depend on one zone."`
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
-	Convert    cli.ConvertCommand    `cmd:"" group:"Operations" help:"Store packages from v0.4.0 by rendition, so that they need fewer disk operations."`
 	ViewCounts cli.ViewCountsCommand `cmd:"" group:"Operations" help:"Load view counts from another system, which decide what gets read replicas."`
 	Node       cli.NodeCommand       `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
 	Completion cli.CompletionCommand `cmd:"" group:"Operations" help:"Print the shell completion script."`

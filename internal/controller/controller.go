@@ -86,10 +86,6 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return base.Serve(groupContext) })
 	group.Go(func() error { return controller.RunTerms(groupContext) })
 	group.Go(func() error {
-		controller.keepFormatLevels(groupContext)
-		return nil
-	})
-	group.Go(func() error {
 		for wait.Sleep(groupContext, catalogCheckInterval) {
 			if base.Ready.Load() { // The registration has verified the shard count.
 				controller.updateCatalogMetric(groupContext)

@@ -124,7 +124,6 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 				group.Go(func() { l.peers.pollGateway(added, l.applyGatewayReport) })
 			}
 		}
-		l.replicas.SetNodes(nodes)
 		startComponents()
 	}).Run(ctx)
 	group.Wait()

@@ -27,7 +27,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	},
 	credentials.ScopeOperate: {
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
-		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify", "/v1/videos/{id}/convert",
+		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
 		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/view-counts",
 	},

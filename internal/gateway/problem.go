@@ -62,7 +62,6 @@ var statusByError = []struct {
 	{catalog.ErrRepeated, http.StatusConflict},
 	{catalog.ErrOutcomeUnknown, http.StatusConflict},
 	{media.ErrUnsupported, http.StatusUnsupportedMediaType},
-	{media.ErrNeedsUpgrade, http.StatusConflict},
 	{dash.ErrNoMPD, http.StatusNotFound},
 	{media.ErrInvalid, http.StatusUnprocessableEntity},
 	{media.ErrTooLarge, http.StatusRequestEntityTooLarge},

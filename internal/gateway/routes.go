@@ -118,7 +118,6 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"DELETE /v1/videos/{id}/premiere": g.writeSettingOnce(http.StatusNoContent, withPrecondition(g.deletePremiere)),
 		"GET /v1/videos/{id}/schedule":    withVideoID(g.getSchedule),
 		"POST /v1/videos/{id}/verify":     withVideoID(g.verifyVideo),
-		"POST /v1/videos/{id}/convert":    g.writeVideoOnce(http.StatusOK, withVideoID(g.convertVideo)),
 		"PUT /v1/view-counts":             g.limitBodyMemory(maxViewCountsBodyBytes, g.putViewCounts),
 		"GET /v1/health":                  g.getHealth,
 		"GET /v1/search":                  g.searchVideos,

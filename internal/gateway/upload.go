@@ -17,7 +17,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/spool"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
@@ -164,17 +163,10 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
-	if upload.SourceName != "" && cluster.GetLowestFormatLevel(g.registry.Load().nodes) < cluster.SourceNameFormatLevel {
-		upload.SourceName = ""
-	}
 	result, err := g.uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		asset, err := open(source)
-		if isConversion := upload.Origin != (video.Version{}); err == nil {
-			level := cluster.GetLowestFormatLevel(g.registry.Load().nodes)
-			err = asset.SelectFormats(media.Formats{
-				HasCompactManifests: isConversion || level >= cluster.ConversionFormatLevel,
-				HasRoles:            level >= cluster.TrackRoleFormatLevel,
-			})
+		if err == nil {
+			err = asset.CompleteTemplate()
 		}
 		return asset, err
 	})
@@ -192,8 +184,6 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 func openAsset(source io.ReaderAt, size int64, upload ingest.Request) (*media.Asset, error) {
 	if upload.SegmentBytes > 0 {
 		return media.OpenSynthetic(source, size, int64(upload.SegmentBytes))
-	} else if len(upload.UnreferencedPaths) > 0 {
-		return media.ReopenPackage(source, size, upload.UnreferencedPaths)
 	}
 	return media.Open(source, size)
 }

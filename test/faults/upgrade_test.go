@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	oldExecutable = flag.String("old-executable", "", "vodstore binary of an earlier release, for TestUpgrade, TestOldData and TestPackageConversion")
+	oldExecutable = flag.String("old-executable", "", "vodstore binary of an earlier release, for TestUpgrade and TestOldData")
 	upgradeOrder  = []cluster.Role{cluster.RoleMetadata, cluster.RoleController, cluster.RoleStorage, cluster.RoleGateway}
 )
 

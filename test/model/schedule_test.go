@@ -34,7 +34,6 @@ var actions = map[string]func(client, step){
 	"purge":               client.purgeVersion,
 	"delete":              client.deleteVideo,
 	"publish":             client.publishFiles,
-	"convert":             client.convertVideo,
 	"hide-in-retained":    client.hideFilesOfRetainedVersion,
 	"hide-during-rebuild": client.hideFilesDuringRebuild,
 	"add-extra-copy":      client.addExtraCopy,
@@ -118,7 +117,7 @@ func parseSchedule(text string) (steps schedule, err error) {
 
 // An action's share of a list is its probability.
 var (
-	writeActions = strings.Fields("upload upload upload upload upload-if-absent abandon-upload roll-back roll-back purge delete delete publish publish hide-in-retained convert add-extra-copy")
+	writeActions = strings.Fields("upload upload upload upload upload-if-absent abandon-upload roll-back roll-back purge delete delete publish publish hide-in-retained upload add-extra-copy")
 	faultActions = strings.Fields("stop-holders stop-nodes start-nodes replace-holders replace-fleet wipe-disk skew-clock skew-clock " + skewOperatorClock +
 		" stop-purge-hook delay-responses restart-controller rebuild-while-running lose-response interrupt-write wait wait wait")
 )

@@ -123,29 +123,6 @@ func (c client) uploadVersion(current step, precondition video.Precondition) {
 	}
 }
 
-// convertVideo stores the current version anew. The catalog may reject that at any time.
-func (c client) convertVideo(current step) {
-	origin, _, _ := c.checkVersions()
-	if origin == noVersion || c.model.versions[origin].IsConverted() {
-		return
-	}
-	index := c.beginUpload(current)
-	if index == noVersion {
-		return
-	}
-	converted, patternsID := c.model.versions[index], 0
-	for state := range c.model.visible { // After checkVersions, all agree on the origin's public files.
-		patternsID = state[origin].patternsID
-	}
-	converted.Origin, converted.CreatedAt = c.model.versions[origin].Version, c.model.versions[origin].CreatedAt
-	converted.isAcknowledged = c.sendWrite(fmt.Sprintf("conversion of v%d to v%d", origin, index), func(state *videoState) {
-		state.makeCurrent(index)
-		state[index].patternsID = patternsID
-	}, func(*videoState) bool { return true }, func() error {
-		return catalogtest.CommitIntent(c.ctx, c.catalog, converted.Record, retention)
-	})
-}
-
 // drawRetainedVersion returns noVersion unless the catalog lists one.
 func (c client) drawRetainedVersion(current step) int {
 	_, retained, _ := c.checkVersions()

@@ -54,7 +54,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 		}
 	}
 	schemas := loadSpecification(t).Components.Schemas
-	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Conversion{}, api.PremiereList{}, api.Problem{},
+	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
 		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
@@ -111,7 +111,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 
 	call("uploadVideo", http.StatusUnsupportedMediaType, "", strings.Repeat("not a video", 100), "Content-Type", "application/octet-stream")
 	record := decodeJSON[api.Video](t, string(call("uploadVideo", http.StatusCreated, "?segment_bytes=4", "0123456789", "Content-Type", "application/octet-stream").body))
-	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "convertVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
+	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
 		call(operationID, http.StatusOK, "", "")
 	}
 	call("getLink", http.StatusOK, "?lifetime_seconds=60", "")

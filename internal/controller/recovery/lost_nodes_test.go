@@ -243,22 +243,6 @@ func TestWholeListOfPublicFilesRestrictsVersionsOfLostNodes(t *testing.T) {
 	}
 }
 
-func TestConversionKeepsAPublicationThatFollowsAHide(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		origin, _ := f.loseCurrentVersion("poster.jpg")
-		f.hideFiles("poster.jpg")
-		f.setPatterns(origin, "poster.jpg")
-		converted := f.storeFiles(catalogtest.NewRecord("pilot", 13))
-		converted.Origin = origin.Version
-		require.NoError(f, catalogtest.Commit(f.Context(), f.catalog, converted))
-		for _, loseCommits := range []func(){func() { require.NoError(f, f.catalog.BeginIncarnation(f.Context())) }, func() { f.replaceCatalog(nil) }} {
-			loseCommits()
-			require.Nil(f, f.runRebuilder())
-			require.Equal(f, []string{"poster.jpg"}, f.getPatterns(converted))
-		}
-	})
-}
-
 // replaceDisks gives the nodes first to last empty directories, until the returned function is called.
 func (f *fixture) replaceDisks(first, last video.NodeID) (restoreDisks func()) {
 	synctest.Wait()

@@ -35,12 +35,10 @@ const (
 
 // countLog saves loads of scattered IDs at a cost that is proportional to their size.
 type countLog struct {
-	state logState
-	// isUnsupported is set while a node ignores the log.
-	isUnsupported bool
-	isPageLogged  [pageCount]bool
-	unsaved       []byte
-	entryCount    int
+	state        logState
+	isPageLogged [pageCount]bool
+	unsaved      []byte
+	entryCount   int
 	// The catalog may hold the parts in [oldestSequence, nextSequence).
 	oldestSequence, nextSequence uint64
 	// restoredParts wait for replayLog.
@@ -57,17 +55,9 @@ func (l *countLog) appendCount(videoID string, views float64) {
 	}
 }
 
-func (p *popularity) setLogUnsupported(isUnsupported bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.log.isUnsupported = isUnsupported; isUnsupported {
-		p.startCheckpoint()
-	}
-}
-
 // startLogIfScattered requires the mutex.
 func (p *popularity) startLogIfScattered(loaded []api.VideoViews) {
-	if p.log.state != logInactive || p.log.isUnsupported {
+	if p.log.state != logInactive {
 		return
 	}
 	isCounted, entryCount := map[*countPage]bool{}, 0
@@ -133,8 +123,6 @@ func (p *popularity) replayLog() (err error) {
 			log.state, log.isPageLogged[pageIndex], log.entryCount = logActive, true, log.entryCount+1
 		}
 	}
-	if log.restoredParts = nil; log.isUnsupported {
-		p.startCheckpoint()
-	}
+	log.restoredParts = nil
 	return err
 }

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,7 +20,6 @@ import (
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -62,10 +60,9 @@ type Optimizer struct {
 	allowance     allowance
 	flash         flashAssignments
 
-	fleet        atomic.Pointer[fleetState]
-	lastPass     atomic.Pointer[passResult]
-	outdatedNode atomic.Pointer[cluster.Node] // one that cannot read replicas, or nil
-	isRestored   atomic.Bool
+	fleet      atomic.Pointer[fleetState]
+	lastPass   atomic.Pointer[passResult]
+	isRestored atomic.Bool
 	// loadCount counts the calls of LoadViewCounts, of which savedLoadCount are saved.
 	loadCount, savedLoadCount atomic.Int64
 	saveFailureCount          atomic.Int64
@@ -79,16 +76,6 @@ func New(config Config) *Optimizer {
 	o.fleet.Store(&fleetState{obstacle: "the saved view counts are being read"})
 	o.lastPass.Store(&passResult{ranking: &ranking{videoCount: 1}})
 	return o
-}
-
-// SetNodes applies the registry. It must precede Run.
-func (o *Optimizer) SetNodes(nodes []cluster.Node) {
-	var outdated *cluster.Node
-	if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.FormatLevel < cluster.ReplicaFormatLevel }); index >= 0 {
-		outdated = new(nodes[index])
-	}
-	o.outdatedNode.Store(outdated)
-	o.popularity.setLogUnsupported(cluster.GetLowestFormatLevel(nodes) < cluster.CountLogFormatLevel)
 }
 
 // GetStatus summarizes the replicas.
@@ -133,11 +120,9 @@ func (o *Optimizer) updateFleet() {
 }
 
 func (o *Optimizer) findObstacle(fleet *fleetSummary) string {
-	switch outdated := o.outdatedNode.Load(); {
+	switch {
 	case !o.config.IsEnabled || o.config.BudgetFraction == 0:
 		return "they are turned off by --policy or --extra-copy-fraction"
-	case outdated != nil:
-		return fmt.Sprintf("%s %q is registered by a release that cannot read them; upgrade and restart it, or remove it", outdated.Role, outdated.Name)
 	case !fleet.prefersWindows || !o.popularity.hasDisk():
 		return "the storage nodes have measured no seeks"
 	case !fleet.hasRoom:

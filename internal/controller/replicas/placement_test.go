@@ -76,7 +76,7 @@ func TestFlashKeepsAssignedReplicasAgainstSlightlyBetterOnes(t *testing.T) {
 	require.Equal(t, []video.CopyID{5, 2}, assign(4, 5, 8.5, 5, 5, 9))
 }
 
-func TestReplicasNeedSeeksUpgradedNodesAndFreeSpace(t *testing.T) {
+func TestReplicasNeedSeeksAndFreeSpace(t *testing.T) {
 	view := newView(3)
 	for _, server := range view.Registered {
 		server.Status.Model.Positioning = model.Service{Shift: 0.0001, HiccupProbability: 0.01, Hiccup: 0.4}
@@ -87,9 +87,6 @@ func TestReplicasNeedSeeksUpgradedNodesAndFreeSpace(t *testing.T) {
 	o := New(Config{IsEnabled: true, BudgetFraction: 0.05, IsRecovering: func() bool { return false }})
 	require.Contains(t, o.findObstacle(&flash), "no seeks")
 	o.popularity.setDisk(disks.disk)
-	o.SetNodes([]cluster.Node{{FormatLevel: cluster.FormatLevel}, {Name: "old", Role: cluster.RoleGateway, FormatLevel: cluster.ConversionFormatLevel}})
-	require.Contains(t, o.findObstacle(&disks), `gateway "old"`)
-	o.SetNodes([]cluster.Node{{FormatLevel: cluster.FormatLevel}})
 	require.Empty(t, o.findObstacle(&disks))
 
 	view = newView(1)

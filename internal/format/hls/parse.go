@@ -17,10 +17,10 @@ type Playlist struct {
 	IsMultivariant bool
 	IsIFramesOnly  bool
 	IsEncrypted    bool
-	// HasInternalKey and HasExternalKey tell whether a key's URI names a file of the package or something else.
-	HasInternalKey, HasExternalKey bool
-	HasDiscontinuity               bool
-	HasEndList                     bool
+	// HasInternalKey means that a key's URI names a file of the package.
+	HasInternalKey   bool
+	HasDiscontinuity bool
+	HasEndList       bool
 	// LacksCodecs is true if some variant has no CODECS attribute.
 	LacksCodecs bool
 	// EmptySegmentError is the first result of CheckPathSegments. Only an upload is refused for it.
@@ -171,7 +171,6 @@ func (p *playlistParser) parseURIAttribute(tag, line string) error {
 	case "#EXT-X-KEY", "#EXT-X-SESSION-KEY":
 		// Only the player resolves the URI of a key server. A file URI would name the viewer's own files.
 		if p.IsEncrypted = true; externalURIPattern.MatchString(uri) && !strings.HasPrefix(strings.ToLower(uri), "file:") {
-			p.HasExternalKey = true
 			return nil
 		}
 		p.HasInternalKey = true

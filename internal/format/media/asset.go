@@ -59,11 +59,8 @@ type layout struct {
 	inspectSamples func(template *manifest.Manifest) error
 	// startObjects are the objects of a package that players need before segments.
 	startObjects []int
-	// textTracks are not yet renditions, and newFeature names what v0.4.0 cannot serve. See SelectFormats.
+	// textTracks are not yet renditions. See CompleteTemplate.
 	textTracks []textTrack
-	newFeature string
-	// hasSettings marks a title with a file at SettingsPath.
-	hasSettings bool
 	// audioIdentities are set for a title.
 	audioIdentities []audioIdentity
 	// remuxer is set for a file that is served as fragmented MP4.

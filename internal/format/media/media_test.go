@@ -33,7 +33,7 @@ func openBytes(source []byte) (*Asset, error) {
 func storeAsset(t testing.TB, asset *Asset) *storedVideo {
 	t.Helper()
 	stored := &storedVideo{}
-	require.NoError(t, asset.SelectFormats(Formats{HasCompactManifests: true, HasRoles: true}))
+	require.NoError(t, asset.CompleteTemplate())
 	m, err := asset.Emit(t.Context(), func(object []byte) error {
 		require.NotEmpty(t, object)
 		stored.objects = append(stored.objects, bytes.Clone(object))

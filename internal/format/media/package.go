@@ -56,24 +56,6 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 	return layOutDirectory(source, directory), nil
 }
 
-// ReopenPackage is Open for a package that an earlier release has stored. No file of unreferencedPaths
-// becomes its entry playlist or MPD, which would serve the files that it references.
-func ReopenPackage(source io.ReaderAt, size int64, unreferencedPaths map[string]bool) (*Asset, error) {
-	files, err := hlspackage.ListFiles(source, size)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range files {
-		file.IsExcludedAsEntry = unreferencedPaths[file.Path]
-	}
-	directory, err := hlspackage.Reopen(source, files)
-	if err != nil {
-		return nil, err
-	}
-	result := layOutDirectory(source, directory)
-	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
-}
-
 // layOutDirectory stores one rendition after another, so that one disk operation reads a playlist, its
 // init segment and the first segments. The other files follow. The tar headers are the residual.
 func layOutDirectory(source io.ReaderAt, directory *hlspackage.Directory) layout {
@@ -126,7 +108,7 @@ func layOutDirectory(source io.ReaderAt, directory *hlspackage.Directory) layout
 		return nil
 	}
 	template := manifest.Manifest{Format: manifest.FormatPackage, Package: stored, Warnings: directory.Warnings}
-	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents, startObjects: listStartObjects(objectOrder), newFeature: directory.NewFeature}
+	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents, startObjects: listStartObjects(objectOrder)}
 }
 
 // splitFile cuts a file at the ends of its listed ranges. parts[i] points to fileParts[i].

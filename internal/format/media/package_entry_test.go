@@ -1,7 +1,6 @@
 package media
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -42,10 +41,6 @@ func TestInterstitialIsNoEntry(t *testing.T) {
 				files["film/master.m3u8"] = multivariant
 			}
 			require.Contains(t, storeBytes(t, buildArchive(files)).Package.Multivariant, "film/index.m3u8", attribute)
-			source := bytes.NewReader(buildArchive(files))
-			stored, err := ReopenPackage(source, source.Size(), nil)
-			require.NoError(t, err)
-			require.Contains(t, stored.template.Package.Multivariant, "ad/index.m3u8", "a stored package keeps its entry")
 		}
 	}
 }
@@ -70,10 +65,6 @@ func TestMasterPlaylistPrecedesASubsetOfItsVariants(t *testing.T) {
 			files[string(name)+".m3u8"] = "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
 		}
 		require.Equal(t, formatPlaylist(test.expectedVariants), storeBytes(t, buildArchive(files)).Package.Multivariant, test)
-		source := bytes.NewReader(buildArchive(files))
-		stored, err := ReopenPackage(source, source.Size(), nil)
-		require.NoError(t, err)
-		require.Equal(t, formatPlaylist(test.lowVariants), stored.template.Package.Multivariant, "a stored package keeps its entry")
 	}
 }
 
@@ -131,4 +122,12 @@ func TestArchivePlaysNoNestedTitle(t *testing.T) {
 			require.Contains(t, multivariant, test.playlistPath)
 		})
 	}
+}
+
+func TestPackagePrefersEntryWithoutSuffix(t *testing.T) {
+	files := map[string]string{"0.ts": "x"}
+	for name, variant := range map[string]string{"master.m3u8": "new.m3u8", "master-old.m3u8": "old.m3u8"} {
+		files[name], files[variant] = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n"+variant+"\n", "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+	}
+	require.Contains(t, storeBytes(t, buildArchive(files)).Package.Multivariant, "new.m3u8")
 }

@@ -74,22 +74,10 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 	}
 }
 
-func TestRolesWaitForTheUpgrade(t *testing.T) {
-	var settings TitleSettings
-	settings.SetAttributes("a.mp4", TrackAttributes{Label: new("Original")})
-	asset, err := openBytes(buildArchive(listTitleFiles(settings)))
-	require.NoError(t, err)
-	require.ErrorIs(t, asset.SelectFormats(Formats{HasCompactManifests: true}), ErrNeedsUpgrade)
-
+func TestRolesSelectManifestVersion3(t *testing.T) {
 	// Shorter size fields make room for FlagCommentary.
 	source := bytes.Replace(buildLacedMatroska(), slices.Concat(buildElement("\xd7", []byte{1}), buildElement("\x83", []byte{2})), []byte("\xd7\x81\x01\x83\x81\x02\x55\xaf\x83\x00\x00\x01"), 1)
-	for hasRoles, expectedVersion := range map[bool]byte{false: 1, true: 3} {
-		asset, err := openBytes(source)
-		require.NoError(t, err)
-		require.NoError(t, asset.SelectFormats(Formats{HasCompactManifests: true, HasRoles: hasRoles}))
-		m, err := asset.Emit(t.Context(), func([]byte) error { return nil })
-		require.NoError(t, err)
-		require.Equal(t, expectedVersion, manifest.Encode(m)[0])
-		require.Equal(t, hasRoles, len(m.Warnings) == 0, m.Warnings)
-	}
+	m := storeBytes(t, source).Manifest
+	require.EqualValues(t, 3, manifest.Encode(m)[0])
+	require.Empty(t, m.Warnings)
 }

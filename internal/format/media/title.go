@@ -29,10 +29,10 @@ type titleBuilder struct {
 	extentsByPart     map[*hlspackage.File]extentVisitor
 	moviesByPart      map[*hlspackage.File]*parsedMovie
 	// legacyParts get the conversions, the timing and the subtitle languages of v0.6.0, which stored them.
-	legacyParts                       map[*hlspackage.File]bool
-	listedParts                       []manifest.Part
-	hasSettings, hasDependentSegments bool
-	sampleCount, subtitleBytes        int
+	legacyParts                map[*hlspackage.File]bool
+	listedParts                []manifest.Part
+	hasDependentSegments       bool
+	sampleCount, subtitleBytes int
 	// implicitStreamParts have a setting without a stream, which selects their only audio or subtitle track.
 	implicitStreamParts []string
 }
@@ -88,7 +88,6 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 		return nil, err
 	}
 	b.warnAboutEquivalentVideos()
-	b.hasSettings = len(settings.Tracks) > 0
 	return b, b.hashTracks()
 }
 
@@ -111,9 +110,8 @@ func (b *titleBuilder) layOutTitle(source io.ReaderAt, files []*hlspackage.File)
 		presentation.Renditions, playlistPaths = append(presentation.Renditions, t.Rendition), append(playlistPaths, playlist.Path)
 	}
 	b.Multivariant = string(hls.RenderLadder(&presentation, func(index int) string { return playlistPaths[index] }))
-	b.NewFeature = "a title from parts"
 	result := layOutDirectory(source, &b.Directory)
-	result.hasSettings, result.audioIdentities = b.hasSettings, b.listAudioIdentities()
+	result.audioIdentities = b.listAudioIdentities()
 	result.template.Format, result.template.Package.Parts = manifest.FormatTitle, b.listedParts
 	result.visitExtents = func(visit func(extent) error) error { return b.visitExtents(files, result.template.Package, visit) }
 	return result, nil

@@ -60,15 +60,3 @@ func TestKeyServerURIsAreServedUnchanged(t *testing.T) {
 		require.Contains(t, string(hls.RenderMultivariant(stored.Manifest, "prefix/")), attributes)
 	}
 }
-
-func TestNewFormatsWaitForTheUpgrade(t *testing.T) {
-	for _, files := range []map[string]string{
-		{"a.mp4": string(buildMP4(newVideoTrack(5)))},
-		{"1": "1", "a.mpd": `<MPD><Period duration="PT4S"><AdaptationSet><Representation><SegmentTemplate media="$Number$"/></Representation></AdaptationSet></Period></MPD>`},
-	} {
-		asset, err := openBytes(buildArchive(files))
-		require.NoError(t, err)
-		require.ErrorIs(t, asset.SelectFormats(Formats{}), ErrNeedsUpgrade)
-		require.NoError(t, asset.SelectFormats(Formats{HasCompactManifests: true}))
-	}
-}

@@ -57,7 +57,7 @@ type Record struct {
 	// Origin is the version that this one was converted from, or zero. Version always identifies the files.
 	Origin Version
 	// FirstCreatedAt is the CreatedAt of the first version since the ID was last deleted. It is zero if
-	// that version was committed before all nodes had cluster.FirstCreationFormatLevel.
+	// that version was committed while a node ran v0.5.0 or earlier.
 	FirstCreatedAt time.Time
 	// SourceName is the name whose hash ends the ID, or empty; see SelectSourceName. Later versions inherit it.
 	SourceName string `cbor:",omitempty"`

@@ -100,7 +100,7 @@ func (u *Uploader) Upload(ctx context.Context, request Request, source io.Reader
 func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*Result, error) {
 	upload := &upload{
 		Uploader:      u,
-		record:        video.Record{ID: request.ID, Version: video.NewVersion(), Origin: request.Origin, Size: size, Generation: 1, SourceName: video.SelectSourceName(request.ID, request.SourceName)},
+		record:        video.Record{ID: request.ID, Version: video.NewVersion(), Size: size, Generation: 1, SourceName: video.SelectSourceName(request.ID, request.SourceName)},
 		backlogs:      map[video.NodeID]time.Duration{},
 		failureCounts: map[video.NodeID]int{},
 	}

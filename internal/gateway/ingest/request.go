@@ -23,10 +23,6 @@ type Request struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the version that the upload replaces.
 	KeepsPublicPatterns bool
-	// Origin is the current version, if the upload is its conversion.
-	Origin video.Version
-	// UnreferencedPaths are the files that Origin does not serve unless they are public.
-	UnreferencedPaths map[string]bool
 }
 
 // Result is a committed upload.

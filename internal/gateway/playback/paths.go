@@ -31,7 +31,6 @@ func (s *Server) SignPlaybackPath(record *video.Record) (path string, expiresAt 
 
 func (s *Server) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
 	claims := signing.Claims{Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt}
-	claims.NeedsOverwriteProof = record.FirstCreatedAt.IsZero() && !s.Catalog.RecordsEveryDeletion()
 	return PathPrefix + record.ID + "/" + s.GetSigningKeys().Sign(claims) + playbackSuffix
 }
 

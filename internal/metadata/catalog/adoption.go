@@ -94,7 +94,9 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error 
 			next.operations = append(next.operations, putRecord(&record))
 			return next, nil
 		}
-		current.orderCreation(&record, c.Now(), false)
+		if current.orderCreation(&record, c.Now()); current.record == nil {
+			record.FirstCreatedAt = time.Time{} // The version may have playback paths with an earlier time.
+		}
 		record.OrderAfter(current.record, record.CreatedAt)
 		current.swap(next, &record, retainUntil)
 		return next, nil

@@ -132,7 +132,7 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 		}
 		isSameIncarnation = state.Incarnation == fence.Incarnation && !state.CompletedAt.IsZero() && state.CompletedAt.Before(recoveryLimit)
 	}
-	if age := c.Now().Sub(since); isSameIncarnation && (isFirst || age < intentRetention-callTimeout && c.haveAllGatewaysStoredReceipts(age)) {
+	if age := c.Now().Sub(since); isSameIncarnation && (isFirst || age < intentRetention-callTimeout) {
 		return nil
 	}
 	if id != SettingsID {
@@ -151,22 +151,6 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 		return errAgeUnknown
 	}
 	return ErrOutcomeUnknown
-}
-
-// haveAllGatewaysStoredReceipts is false if this process has seen a node of v0.6.0 within the last period.
-func (c *Catalog) haveAllGatewaysStoredReceipts(period time.Duration) bool {
-	if c.formatLevel.Load() < cluster.ReceiptFormatLevel {
-		return false
-	}
-	seenAt := c.earlierReleaseSeenAt.Load()
-	return seenAt == nil || time.Since(*seenAt) > period
-}
-
-// recordPreviousFormatLevel takes a level that some node has had until now.
-func (c *Catalog) recordPreviousFormatLevel(level uint32) {
-	if level < cluster.ReceiptFormatLevel {
-		c.earlierReleaseSeenAt.Store(new(time.Now()))
-	}
 }
 
 // getLastWriteOrder returns at least the cluster's time of the video's last write, in nanoseconds.

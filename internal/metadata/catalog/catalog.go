@@ -40,8 +40,6 @@ type Catalog struct {
 	formatLevel    atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	rosterLimit    atomic.Uint32
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
-	// earlierReleaseSeenAt is the last local time at which a node may have lacked cluster.ReceiptFormatLevel, or nil.
-	earlierReleaseSeenAt atomic.Pointer[time.Time]
 	// credentials and memberClient are nil after Connect, and for an external etcd.
 	credentials  *credentials.Credentials
 	memberClient *http.Client

@@ -38,9 +38,8 @@ func TestRecordRoundTripAndTruncation(t *testing.T) {
 func TestConvertedRecordKeepsItsSourceName(t *testing.T) {
 	origin, record := newMovedRecord(), newMovedRecord()
 	origin.SourceName, origin.FirstCreatedAt = "Москва зимой", origin.CreatedAt.Add(-time.Hour)
-	record.Origin = origin.Version
-	record.OrderDirectlyAfter(origin)
-	require.Equal(t, origin.SourceName, record.SourceName)
+	record.Origin, record.SourceName = origin.Version, origin.SourceName
+	record.CreatedAt, record.FirstCreatedAt = origin.CreatedAt, origin.FirstCreatedAt
 	for _, record.ReplicaSection = range []string{"", "\x01"} {
 		entry := &mvccpb.KeyValue{Key: []byte(formatRecordKey(record)), Value: []byte(encodeRecord(record))}
 		var decoded video.Record

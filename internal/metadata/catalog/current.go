@@ -39,7 +39,7 @@ func decodeCurrent(record, deletion []*mvccpb.KeyValue) (current currentVersion,
 
 // orderCreation makes the CreatedAt of a new version follow the deletion and the current version,
 // whatever the gateway's clock says: playback paths carry it. It is idempotent.
-func (v currentVersion) orderCreation(created *video.Record, now time.Time, setsFirstCreation bool) {
+func (v currentVersion) orderCreation(created *video.Record, now time.Time) {
 	if created.CreatedAt.Sub(now) > maxCreationLead {
 		created.CreatedAt = now.UTC()
 	}
@@ -50,10 +50,8 @@ func (v currentVersion) orderCreation(created *video.Record, now time.Time, sets
 	if !created.CreatedAt.After(predecessor) {
 		created.CreatedAt = predecessor.Add(time.Nanosecond)
 	}
-	if created.FirstCreatedAt = (time.Time{}); v.record != nil {
+	if created.FirstCreatedAt = created.CreatedAt; v.record != nil {
 		created.FirstCreatedAt = v.record.FirstCreatedAt
-	} else if setsFirstCreation {
-		created.FirstCreatedAt = created.CreatedAt
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -53,10 +52,6 @@ func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.T
 // ExpireDeletions forgets the shard's deletions that are older than DeletionRetention, and returns the
 // number of keys that it scanned. Record.FirstCreatedAt keeps the paths of these videos revoked.
 func (l *Leadership) ExpireDeletions(ctx context.Context, shardIndex int, now time.Time) (keyCount int, err error) {
-	nodes, err := l.ListNodes(ctx)
-	if err != nil || cluster.GetLowestFormatLevel(nodes) < cluster.FirstCreationFormatLevel {
-		return 0, err
-	}
 	shard := l.shards[shardIndex]
 	err = scanValues(ctx, shard, deletionPrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
 		if keyCount++; now.Sub(deletedAt) <= DeletionRetention {
@@ -82,6 +77,3 @@ func (c *Catalog) WasDeleted(ctx context.Context, id string) (bool, error) {
 	results, err := c.getShard(id).readComplete(ctx, clientv3.OpGet(deletionPrefix+id))
 	return err == nil && len(results[0]) > 0, err
 }
-
-// RecordsEveryDeletion reports whether no registered node runs v0.4.0, whose deletes leave no key.
-func (c *Catalog) RecordsEveryDeletion() bool { return c.formatLevel.Load() > 0 }

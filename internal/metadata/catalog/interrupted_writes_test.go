@@ -24,7 +24,6 @@ func finishDeletes(t *testing.T, client *catalog.Catalog) {
 
 func TestFirstAttemptThatOutlastsItsReceiptHasNoEffect(t *testing.T) {
 	client := catalogtest.Start(t, 1)
-	client.SetFormatLevel(cluster.ReceiptFormatLevel)
 	commitNewVersion(t, client, "pilot")
 	require.NoError(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"))
 	later := commitNewVersion(t, client, "pilot")
@@ -45,7 +44,6 @@ func TestFirstAttemptThatOutlastsItsReceiptHasNoEffect(t *testing.T) {
 
 func TestRefusalThatARetryHasSeenOutlastsItsReceipt(t *testing.T) {
 	client := catalogtest.Start(t, 1)
-	client.SetFormatLevel(cluster.ReceiptFormatLevel)
 	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"), catalog.ErrNotFound)
 	_, err := client.ResumeWrite(newAttemptContext(t, time.Now()), "pilot")
 	require.NoError(t, err)

@@ -28,32 +28,6 @@ func TestRebuildRefusesRetriesOfEarlierTakedowns(t *testing.T) {
 	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot"), catalog.ErrNotFound)
 }
 
-func TestRetryFromBeforeTheLastUpgradeNeedsAnUnchangedVideo(t *testing.T) {
-	credentials, ctx := catalogtest.StartCredentials(t, 1), t.Context()
-	running, upgraded := catalogtest.Open(t, credentials), catalogtest.Open(t, credentials)
-	gateway := cluster.Node{Name: "gateway-0", Role: cluster.RoleGateway}
-	_, _, err := running.RegisterNode(ctx, gateway)
-	require.NoError(t, err)
-	_, err = running.UpdateNode(ctx, gateway.Name, func(stored *cluster.Node) error {
-		stored.FormatLevel = cluster.ReceiptFormatLevel - 1
-		return nil
-	})
-	require.NoError(t, err)
-	watcher := running.NewNodeWatcher(func([]cluster.Node) {})
-	watcher.Refresh(ctx)
-
-	sentAt, later := time.Now(), commitNewVersion(t, running, "pilot")
-	_, _, err = upgraded.RegisterNode(ctx, gateway)
-	require.NoError(t, err)
-	watcher.Refresh(ctx)
-	upgraded.NewNodeWatcher(func([]cluster.Node) {}).Refresh(ctx)
-	for _, client := range []*catalog.Catalog{running, upgraded} {
-		require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt), "pilot"), catalog.ErrOutcomeUnknown)
-	}
-	requireCurrent(t, running, later)
-	require.NoError(t, running.DeleteVideo(newAttemptContext(t, time.Now().Add(time.Hour)), "pilot"))
-}
-
 func TestRetryAfterARebuildIgnoresTheClockOfItsCommand(t *testing.T) {
 	client := catalogtest.Start(t, 1)
 	client.SetFormatLevel(cluster.FormatLevel)

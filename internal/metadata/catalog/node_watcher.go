@@ -57,9 +57,6 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	w.catalog.rosterLimit.Store(uint32(limit))
 	nodes, err := w.catalog.ListNodes(ctx)
 	if err == nil {
-		if w.reportedToken != unreadRegistryToken {
-			w.catalog.recordPreviousFormatLevel(w.catalog.formatLevel.Load())
-		}
 		w.reportedToken = token
 		w.catalog.formatLevel.Store(uint32(cluster.GetLowestFormatLevel(nodes)))
 		w.report(nodes)

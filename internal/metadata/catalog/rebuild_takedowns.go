@@ -7,7 +7,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // takedownPrefix + <id> exists if a client deleted the ID during the present rebuild. Nothing is
@@ -15,8 +14,6 @@ import (
 const takedownPrefix = "takedown/"
 
 const (
-	// takedownFormatLevel is that from which storage nodes keep video.Marker.TakedownAfter and cluster.Roster.RebuiltIncarnation.
-	takedownFormatLevel = cluster.ReceiptFormatLevel
 	// maxClusterTimeError bounds the difference between two nodes' values of the cluster's time.
 	maxClusterTimeError = 4 * time.Second
 	// takedownOrderMargin matters only if the catalog is lost again before the rebuild has applied a takedown.
@@ -58,7 +55,7 @@ func (c *Catalog) readRebuildPhase(ctx context.Context, id string, isInPhase fun
 // It must run within runConfirmed.
 func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, state *VideoState) error {
 	batch.RebuiltIncarnation = new(uint64)
-	if err := c.writeMarkers(ctx, batch); err != nil || c.formatLevel.Load() < takedownFormatLevel {
+	if err := c.writeMarkers(ctx, batch); err != nil {
 		return err
 	}
 	isPassPending := func(rebuild *RebuildState) bool { // A restored snapshot may have the state of a pass that has ended.

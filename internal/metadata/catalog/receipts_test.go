@@ -54,14 +54,9 @@ func TestAttemptWithoutAReliableReceiptNeedsAnUnchangedVideo(t *testing.T) {
 			require.NoError(t, client.BeginIncarnation(t.Context()))
 			catalogtest.CompleteRebuild(t, client)
 		},
-		"earlier release": func(t *testing.T, client *catalog.Catalog) {
-			expireReceipts(t, client)
-			client.SetFormatLevel(cluster.ReceiptFormatLevel - 1)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, sentAt := catalogtest.Start(t, 1), time.Now()
-			client.SetFormatLevel(cluster.ReceiptFormatLevel)
 			commitNewVersion(t, client, "pilot")
 			require.NoError(t, client.DeleteVideo(newAttemptContext(t, sentAt), "pilot"))
 			later := commitNewVersion(t, client, "pilot")

@@ -71,9 +71,6 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 			return nil, fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d: check --name and --data-dir; after a loss of the catalog, start the node again once the rebuild runs",
 				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
 		}
-		if stored.Name != "" {
-			c.recordPreviousFormatLevel(uint32(stored.FormatLevel))
-		}
 		registered.FormatLevel = cluster.FormatLevel
 		registered.Address, registered.Zone, registered.AllowInjection = node.Address, node.Zone, node.AllowInjection
 		if registered == stored {

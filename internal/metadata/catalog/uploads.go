@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -162,8 +161,6 @@ type CommitOptions struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the replaced version instead.
 	KeepsPublicPatterns bool
-	// patternOrder is that of the patterns that a conversion has copied, or 0.
-	patternOrder int64
 }
 
 // CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
@@ -187,12 +184,10 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	finishIntent := func(ctx context.Context, intent *UploadIntent) (*change, error) {
 		if receipt.Replaced = intent.Replaced; intent.State == UploadCommitted {
 			var err error
-			if options.KeepsPublicPatterns || record.IsConverted() { // The markers need what an earlier call has copied.
+			if options.KeepsPublicPatterns { // The markers need what an earlier call has copied.
 				var stored storedPatterns
 				stored, err = shard.readPatterns(ctx, record.Reference())
-				if options.PublicPatterns = stored.patterns; record.IsConverted() {
-					options.patternOrder = stored.order.Order
-				}
+				options.PublicPatterns = stored.patterns
 			}
 			return nil, err
 		}
@@ -214,10 +209,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 			}
 			next.conditions = append(next.conditions, hasRevision(formatVersionKey(publicPrefix, current.record.Reference()), currentPatterns.stored.revision))
 		}
-		if record.IsConverted() {
-			return next, shard.commitConversion(ctx, next, current, record, &options)
-		}
-		current.orderCreation(record, c.Now(), c.formatLevel.Load() >= cluster.FirstCreationFormatLevel)
+		current.orderCreation(record, c.Now())
 		if current.replace(next, record, c.Now(), options.RetainReplacedFor); current.record != nil {
 			intent.Replaced = encodeWithoutReplicas(current.record)
 			receipt.Replaced = intent.Replaced
@@ -252,7 +244,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	// The files of a first version without public files are all that there is to know about it.
 	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: receipt.Replaced == nil}
 	if len(options.PublicPatterns) > 0 {
-		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: max(1, options.patternOrder)})...), false
+		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...), false
 	}
 	hasHomeQuorum := true
 	if batch.OmitsWitnesses {

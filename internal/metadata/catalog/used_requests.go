@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -47,7 +46,7 @@ func (c *Catalog) addUsedRequest(next *change, id string, attempt *Attempt, isRe
 // setPendingMarker makes the next marker of the attempt's write carry its request, from which a rebuild restores the
 // request's key. Nodes and premieres have no markers.
 func (c *Catalog) setPendingMarker(id string, attempt *Attempt) {
-	if id != SettingsID && c.formatLevel.Load() >= cluster.ReceiptFormatLevel {
+	if id != SettingsID {
 		marker := newMarker(video.Reference{ID: id})
 		marker.Request = &video.UsedRequest{ID: attempt.requestID, UsedAt: c.Now().Unix()}
 		attempt.pendingMarker.Store(&marker)

@@ -31,16 +31,9 @@ const (
 
 // FormatLevel increases with each release that adds stored formats.
 const (
-	ConversionFormatLevel    = 1 // converted records and compact manifests
-	ReplicaFormatLevel       = 2 // read replicas
-	TrackRoleFormatLevel     = 2 // manifest version 3 and the settings of titles
-	FirstCreationFormatLevel = 2 // video.Record.FirstCreatedAt
-	ExclusionFormatLevel     = 2 // video.ExcludePatterns
-	ReceiptFormatLevel       = 3 // every gateway stores the receipts of writes
-	CountLogFormatLevel      = 3 // the log of view counts
-	PathDigestFormatLevel    = 3 // video.BuildDigestPatterns
-	SourceNameFormatLevel    = 4 // video.Record.SourceName
-	FormatLevel              = 5
+	ExclusionFormatLevel  = 2 // video.ExcludePatterns
+	PathDigestFormatLevel = 3 // video.BuildDigestPatterns
+	FormatLevel           = 5
 )
 
 // Node is the registration of a storage node, gateway or controller.
@@ -48,7 +41,7 @@ type Node struct {
 	Name    string
 	Role    Role
 	Address string // host:port of the mutual TLS listener
-	// FormatLevel is that of the process. v0.4.0 drops the field.
+	// FormatLevel is that of the process.
 	FormatLevel uint8 `cbor:",omitempty"`
 	// The following fields apply to storage nodes only.
 	ID             video.NodeID

@@ -127,9 +127,6 @@ func (f *File) GetDepth() int { return strings.Count(f.Path, "/") }
 // findNearestToRoot breaks ties by the path without its extension, so that master.m3u8 precedes master-old.m3u8.
 func (v *validator) findNearestToRoot(files []*File) *File {
 	getSortKey := func(file *File) string {
-		if v.isStored {
-			return file.Path
-		}
 		return strings.TrimSuffix(file.Path, path.Ext(file.Path))
 	}
 	return slices.MinFunc(files, func(x, y *File) int {

@@ -51,7 +51,7 @@ var entryNames = strings.Fields("index.m3u8 main.m3u8 manifest.m3u8 master.m3u8 
 // findEnclosingTitle returns nil unless entry is a shorter title, such as a trailer, in a subdirectory of a valid media playlist.
 // That must have one of entryNames, be the only one at its depth, and belong to no multivariant playlist.
 func (v *validator) findEnclosingTitle(entry *File, multivariant, media []*File) *File {
-	if v.isStored || len(media) == 0 {
+	if len(media) == 0 {
 		return nil
 	}
 	candidate := v.findNearestToRoot(media)
@@ -75,7 +75,6 @@ func (v *validator) findEnclosingTitle(entry *File, multivariant, media []*File)
 	if entrySeconds == 0 || sumSeconds(playlist.References) <= entrySeconds+toleratedDurationSeconds {
 		return nil
 	}
-	v.NewFeature = "a package whose entry is a media playlist above a multivariant one" // A conversion would choose entry.
 	return candidate
 }
 
@@ -90,7 +89,7 @@ func sumSeconds(references []hls.Reference) (seconds float64) {
 // Any other name keeps its order, because its further variants may be private.
 func (v *validator) preferMasterPlaylist(entry *File, candidates []*File) *File {
 	master := v.filesByPath[path.Join(path.Dir(entry.Path), "master.m3u8")]
-	if v.isStored || master == entry || !slices.Contains(candidates, master) {
+	if master == entry || !slices.Contains(candidates, master) {
 		return entry
 	}
 	entryPaths, masterPaths := v.findVariantPaths(entry), v.findVariantPaths(master)
@@ -102,7 +101,6 @@ func (v *validator) preferMasterPlaylist(entry *File, candidates []*File) *File 
 			return entry
 		}
 	}
-	v.NewFeature = "a package in which another multivariant playlist precedes master.m3u8" // A conversion would choose entry.
 	return master
 }
 

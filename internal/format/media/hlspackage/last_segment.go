@@ -22,7 +22,7 @@ const (
 // mergeLastSegments replaces the last segments of references by one file that lasts longer than the start that their
 // edit list trims. Browsers apply the edit list and hls.js does not, so it never finds a shorter one in the buffer.
 func (v *validator) mergeLastSegments(l *ladder, references []hls.Reference, rendition int) []hls.Reference {
-	if v.isStored || references[0].Kind != hls.KindInit {
+	if references[0].Kind != hls.KindInit {
 		return references
 	}
 	trimSeconds := mp4.NewSegmentParser(v.OpenRange(references[0])).ReadTrimSeconds()

@@ -104,7 +104,7 @@ func (v *validator) addMPD(file *File) error {
 			file.Path, worst.ID, worst.DriftSeconds))
 	}
 	if v.Multivariant == "" {
-		v.DurationMillis, v.SegmentCount, v.NewFeature = int(1000*endSeconds+0.5), segmentCount, "a DASH package"
+		v.DurationMillis, v.SegmentCount = int(1000*endSeconds+0.5), segmentCount
 		v.generatePlaylists(representations, endSeconds)
 	}
 	return nil

@@ -25,9 +25,7 @@ type Directory struct {
 	// DurationMillis and SegmentCount describe the first variant.
 	DurationMillis, SegmentCount int
 	Warnings                     []string
-	// NewFeature names what v0.4.0 cannot serve, or is empty.
-	NewFeature string
-	MPDPath    string
+	MPDPath                      string
 }
 
 type validator struct {
@@ -41,8 +39,6 @@ type validator struct {
 	// mediaStartSeconds is the first decode time of the first variant, if that is fragmented MP4.
 	mediaStartSeconds *float64
 	subtitlePlaylists []subtitlePlaylist
-	// isStored orders entries by their whole paths, as the release did that stored the package.
-	isStored bool
 }
 
 func newValidator(source io.ReaderAt, files []*File) *validator {
@@ -58,13 +54,6 @@ func newValidator(source io.ReaderAt, files []*File) *validator {
 // Open validates the files of an archive.
 func Open(source io.ReaderAt, files []*File) (*Directory, error) {
 	return newValidator(source, files).openDirectory()
-}
-
-// Reopen is Open for a package that an earlier release has stored.
-func Reopen(source io.ReaderAt, files []*File) (*Directory, error) {
-	v := newValidator(source, files)
-	v.isStored = true
-	return v.openDirectory()
 }
 
 // FindEntry returns the playlist or MPD that Open takes as the entry, without validating it.
@@ -136,7 +125,7 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 		} else {
 			media = append(media, file)
 		}
-		if !v.isStored && strings.Contains(text, "X-ASSET-") {
+		if strings.Contains(text, "X-ASSET-") {
 			withInterstitials = append(withInterstitials, file)
 		}
 	}
@@ -149,7 +138,6 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 	isExcluded := func(file *File) bool { return isLinked[file] }
 	primary, isPrimaryMultivariant, err := v.selectPlaylist(slices.DeleteFunc(multivariant, isExcluded), slices.DeleteFunc(media, isExcluded))
 	if err == nil && primary.GetDepth() <= entry.GetDepth() {
-		v.NewFeature = "a package whose interstitial precedes its entry playlist" // A conversion would choose the interstitial.
 		entry, isMultivariant = primary, isPrimaryMultivariant
 	}
 	return entry, isMultivariant, nil
@@ -229,9 +217,6 @@ func (v *validator) addMultivariant(entry *File) error {
 	playlist, text, err := v.parsePlaylist(entry)
 	if err != nil {
 		return err
-	}
-	if playlist.HasExternalKey {
-		v.NewFeature = "a package whose EXT-X-SESSION-KEY names a key server"
 	}
 	if playlist.LacksCodecs {
 		v.Warnings = append(v.Warnings, fmt.Sprintf("a variant in %q has no CODECS attribute, so players cannot skip it if they lack its codec", entry.Path))
