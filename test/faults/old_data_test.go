@@ -10,14 +10,13 @@ import (
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
-// TestOldData opens the directories of any earlier release after a crash, and restores that release's backup.
+// TestOldData opens the directories of the previous release after a crash, and restores that release's backup.
 func TestOldData(t *testing.T) {
 	if *oldExecutable == "" {
 		t.Skip("-old-executable is not set")
 	}
 	executable, backupPath := testcluster.BuildExecutable(t), filepath.Join(t.TempDir(), "catalog.backup")
 	loadMediaFiles(t, t.TempDir())
-	delete(mediaFiles, recordingName) // Releases up to v0.3.0 refuse it.
 	started := testcluster.Start(t, localcluster.Config{Executable: *oldExecutable, StorageNodes: 14, Gateways: 1, ShardCount: shardCount})
 	clients := newWorkload(t, started.Gateways, started.Token, nil)
 	gateway, random := started.Gateways[0], newRandom("old-data", 0)

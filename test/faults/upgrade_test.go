@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -25,7 +24,7 @@ import (
 )
 
 var (
-	oldExecutable = flag.String("old-executable", "", "vodstore binary of an earlier release, for TestUpgrade and TestOldData")
+	oldExecutable = flag.String("old-executable", "", "vodstore binary of the previous release, for TestUpgrade and TestOldData")
 	upgradeOrder  = []cluster.Role{cluster.RoleMetadata, cluster.RoleController, cluster.RoleStorage, cluster.RoleGateway}
 )
 
@@ -35,13 +34,8 @@ func TestUpgrade(t *testing.T) {
 		t.Skip("-old-executable is not set")
 	}
 	executable := testcluster.BuildExecutable(t)
-	// The command view-counts was added together with read replicas.
-	lacksReplicas := exec.CommandContext(t.Context(), *oldExecutable, "view-counts", "--help").Run() != nil
 	upgrade := func(n *injection, processes []*localcluster.Process) error {
 		return n.restart(processes, func() error {
-			if lacksReplicas {
-				assert.Empty(t, n.listReplicaFiles(), "read replicas before every node is upgraded")
-			}
 			for _, process := range processes {
 				process.Arguments[0] = executable
 			}
