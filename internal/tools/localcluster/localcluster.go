@@ -48,6 +48,8 @@ type Config struct {
 	AllowInjection    bool
 	Policy            string
 	ExtraFlags        map[cluster.Role][]string
+	// PrepareProcess runs before a process first starts, once its data directory exists. It may be nil.
+	PrepareProcess func(*Process) error
 
 	isOwnExecutable bool // Another may be an earlier release, which lacks some flags.
 }

@@ -3,7 +3,6 @@ package localcluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -31,7 +30,7 @@ func (c *Cluster) startOnFreePorts(ctx context.Context, config Config) error {
 		if err := c.planProcesses(config); err != nil {
 			return err
 		}
-		err := c.startProcesses(ctx)
+		err := c.startProcesses(ctx, config.PrepareProcess)
 		if err == nil {
 			err = c.WaitUntilReady(ctx)
 		}
@@ -54,7 +53,7 @@ func (c *Cluster) checkPortConflicts() error {
 }
 
 // startProcesses returns once every process is ready, has exited or may be waiting for a rebuild.
-func (c *Cluster) startProcesses(ctx context.Context) error {
+func (c *Cluster) startProcesses(ctx context.Context, prepareProcess func(*Process) error) error {
 	nodeClient, err := c.newNodeClient()
 	if err != nil {
 		return err
@@ -72,7 +71,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	for _, roles := range startStages {
 		processes := slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return !slices.Contains(roles, process.Role) })
 		for batch := range slices.Chunk(processes, maxStartingProcesses) {
-			if err := c.startBatch(ctx, nodeClient, store, batch); err != nil {
+			if err := c.startBatch(ctx, nodeClient, store, batch, prepareProcess); err != nil {
 				return err
 			}
 		}
@@ -80,9 +79,16 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	return nil
 }
 
-func (c *Cluster) startBatch(ctx context.Context, nodeClient *http.Client, store *catalog.Catalog, batch []*Process) error {
+func (c *Cluster) startBatch(ctx context.Context, nodeClient *http.Client, store *catalog.Catalog, batch []*Process, prepareProcess func(*Process) error) error {
 	for _, process := range batch {
-		if err := errors.Join(os.MkdirAll(process.DataDirectory, 0o700), c.Restart(process.Name)); err != nil {
+		err := os.MkdirAll(process.DataDirectory, 0o700)
+		if err == nil && prepareProcess != nil {
+			err = prepareProcess(process)
+		}
+		if err != nil {
+			return err
+		}
+		if err := c.Restart(process.Name); err != nil {
 			return err
 		}
 	}
