@@ -25,7 +25,8 @@ type Track struct {
 	IsAudio   bool // a separate audio rendition
 	Bandwidth int  // of the variant, in bits per second
 	// Init is the initialization section of an fMP4 track, and otherwise nil.
-	Init     *Segment
+	Init *Segment
+	// Segments omits those with EXT-X-GAP, so one may start after the end of the previous one.
 	Segments []Segment
 }
 
@@ -160,9 +161,12 @@ func (t *Track) parsePlaylist(body []byte, path string) error {
 		} else if reference.Length > 0 {
 			segment.Range = fmt.Sprintf("bytes=%d-%d", reference.Offset, reference.Offset+reference.Length-1)
 		}
+		duration := time.Duration(math.Round(reference.Seconds * float64(time.Second)))
 		switch {
+		case reference.IsGap:
+			position += duration
 		case reference.Kind == hls.KindSegment:
-			segment.Start, segment.Duration = position, time.Duration(math.Round(reference.Seconds*float64(time.Second)))
+			segment.Start, segment.Duration = position, duration
 			t.Segments, position = append(t.Segments, segment), position+segment.Duration
 		case reference.Kind != hls.KindInit:
 		case t.Init != nil && *t.Init != segment:

@@ -85,7 +85,7 @@ func readTracks(m *manifest.Manifest, read ResourceReader) ([]*playlistTrack, er
 		resource, _ := hls.Resolve(m, t.Path)
 		text, err := read(resource)
 		if err == nil {
-			err = t.readSegments(text)
+			err = t.readSegments(m, text)
 		}
 		if err == nil && t.init.Path != "" {
 			err = t.checkInitSegment(m)
@@ -226,7 +226,7 @@ func splitCodecs(list string) (video, audio, text []string) {
 	return video, audio, text
 }
 
-func (t *playlistTrack) readSegments(text string) error {
+func (t *playlistTrack) readSegments(m *manifest.Manifest, text string) error {
 	playlist, err := readPlaylist(t.Path, text)
 	if err != nil {
 		return err
@@ -234,6 +234,9 @@ func (t *playlistTrack) readSegments(text string) error {
 	for _, reference := range playlist.References {
 		switch reference.Kind {
 		case hls.KindSegment:
+			if reference.IsGap && !hasContent(m, reference) {
+				return fmt.Errorf("%w: playlist %q has a gap without media at %.200q", ErrNoMPD, t.Path, reference.Path)
+			}
 			t.segments = append(t.segments, reference)
 		case hls.KindInit:
 			t.init = cmp.Or(t.init, reference)
@@ -255,6 +258,12 @@ func (t *playlistTrack) checkInitSegment(m *manifest.Manifest) error {
 		return fmt.Errorf("%w: the init segment of playlist %q is not MP4", ErrNoMPD, t.Path)
 	}
 	return nil
+}
+
+// hasContent reports whether the file of reference exists and contains its byte range.
+func hasContent(m *manifest.Manifest, reference hls.Reference) bool {
+	resource, _ := hls.Resolve(m, reference.Path)
+	return resource.Size() >= max(reference.Offset+reference.Length, 1)
 }
 
 func resolveReference(m *manifest.Manifest, reference hls.Reference) hls.Resource {

@@ -163,3 +163,13 @@ func TestNamesAreDistinctAfterSanitizing(t *testing.T) {
 	require.Contains(t, playlist, `NAME="A 'x'",`)
 	require.Contains(t, playlist, `NAME="A 'x' (2)",`)
 }
+
+func TestGapAppliesToTheNextSegmentOnly(t *testing.T) {
+	playlist, err := ParsePlaylist("", "#EXTM3U\n#EXT-X-GAP\n#EXT-X-MAP:URI=\"init.mp4\"\n#EXTINF:2,\n0.m4s\n#EXTINF:2,\n1.m4s\n#EXTINF:2,\n#EXT-X-GAP\n2.m4s\n", 10)
+	require.NoError(t, err)
+	var gaps []bool
+	for _, reference := range playlist.References {
+		gaps = append(gaps, reference.IsGap)
+	}
+	require.Equal(t, []bool{false, true, false, true}, gaps)
+}

@@ -38,6 +38,8 @@ type Reference struct {
 	Kind Kind
 	// IsVariant is true for the URI of an EXT-X-STREAM-INF tag.
 	IsVariant bool
+	// IsGap is true for a segment with EXT-X-GAP. Players do not load it, so its file need not exist.
+	IsGap bool
 	// Offset and Length are the byte range. Length is 0 for the whole file.
 	Offset, Length int64
 	Seconds        float64
@@ -115,6 +117,7 @@ type playlistParser struct {
 	path        string
 	pending     *Reference // from the tags that precede a URI line
 	byteRange   string
+	isGap       bool
 	previousEnd int64
 }
 
@@ -129,7 +132,8 @@ func (p *playlistParser) parseLine(line string) error {
 			return fmt.Errorf("URI %.200q has no EXTINF or EXT-X-STREAM-INF tag", line)
 		}
 		reference, byteRange := *p.pending, p.byteRange
-		p.pending, p.byteRange = nil, ""
+		reference.IsGap = p.isGap && reference.Kind == KindSegment
+		p.pending, p.byteRange, p.isGap = nil, "", false
 		return p.addReference(reference, line, byteRange)
 	case tag == "#EXTINF":
 		number, _, _ := strings.Cut(value, ",")
@@ -145,6 +149,8 @@ func (p *playlistParser) parseLine(line string) error {
 		p.Renditions = append(p.Renditions, Reference{tag: line})
 	case tag == "#EXT-X-BYTERANGE":
 		p.byteRange = value
+	case tag == "#EXT-X-GAP":
+		p.isGap = true
 	case tag == "#EXT-X-DISCONTINUITY":
 		p.HasDiscontinuity = true
 	case tag == "#EXT-X-ENDLIST":
