@@ -123,12 +123,11 @@ func (m *mutant) runGo(t *testing.T, arguments ...string) (string, error) {
 	require.NoError(t, os.WriteFile(overlay, description, 0o600))
 	command := exec.CommandContext(t.Context(), "go", arguments...)
 	// GOFLAGS also reaches the executable that a test builds.
-	command.Dir, command.Env = root, append(os.Environ(), "GOFLAGS=-overlay="+overlay)
+	command.Dir, command.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
 
-// TestMutants replaces the executable that other tests share, so run it alone.
 func TestMutants(t *testing.T) {
 	if !*runsMutants && !*runsClusterMutants {
 		t.Skip("neither -mutants nor -cluster-mutants is set")

@@ -4,6 +4,7 @@ package testcluster
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"os/exec"
@@ -123,13 +124,15 @@ var findModuleDirectory = sync.OnceValue(func() string {
 // each test process. GOFLAGS=-race applies the race detector to the nodes as well.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	SkipInShortMode(t)
 	executable, err := buildExecutable()
 	require.NoError(t, err)
 	return executable
 }
 
 var buildExecutable = sync.OnceValues(func() (string, error) {
-	executable := filepath.Join(GetModuleDirectory(), "bin", "test", "vodstore")
+	// Test processes with other build flags may run at the same time.
+	executable := filepath.Join(GetModuleDirectory(), "bin", "test", fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(os.Getenv("GOFLAGS")))), "vodstore")
 	if err := os.MkdirAll(filepath.Dir(executable), 0o700); err != nil {
 		return "", err
 	}
@@ -165,10 +168,19 @@ func ReservePorts(t testing.TB) int {
 // skipped, or fails under CI=true.
 func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
+	SkipInShortMode(t)
 	path, err := exec.LookPath(name)
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("%s is not installed", name)
 	}
 	require.NoError(t, err)
 	return path
+}
+
+// SkipInShortMode skips a test that starts other processes if -short is set.
+func SkipInShortMode(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("-short omits tests that start other processes")
+	}
 }
