@@ -12,6 +12,7 @@ mkdir -p "$output_directory"
 export CGO_ENABLED=0 GOOS=linux
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
 export SOURCE_DATE_EPOCH
+documents=(README.md KNOWN_ISSUES.md CHANGELOG.md LICENSE api/openapi.yaml docs journal scenarios deploy/systemd deploy/nginx deploy/monitoring)
 
 print_third_party_licenses() {
   printf '== hls.js\n\n%s\n\n' "$(cat internal/gateway/console/node_modules/hls.js/LICENSE)"
@@ -37,7 +38,8 @@ build_package() { # tree version architecture
   install -D -m 644 deploy/systemd/*.env -t "$root/etc/vodstore"
   install -D -m 644 <(GOOS='' go run ./cmd/vodstore completion bash) "$root/usr/share/bash-completion/completions/vodstore"
   install -D -m 644 "$1/LICENSE" "$root/usr/share/doc/vodstore/copyright"
-  cp -r "$1"/{README.md,CHANGELOG.md,THIRD_PARTY_LICENSES,docs,deploy,scenarios} "$root/usr/share/doc/vodstore"
+  cp -r --parents "${documents[@]}" "$root/usr/share/doc/vodstore"
+  cp "$1/THIRD_PARTY_LICENSES" "$root/usr/share/doc/vodstore"
   install -D deploy/debian/postinst -t "$root/DEBIAN"
   (cd "$root" && printf '/%s\n' etc/vodstore/*) >"$root/DEBIAN/conffiles"
   sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$3/" deploy/debian/control >"$root/DEBIAN/control"
@@ -49,9 +51,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   tree=$staging_directory/$architecture
   GOARCH=$architecture go build -buildvcs=true -trimpath -ldflags='-s -w' -o "$tree/vodstore" ./cmd/vodstore
   version=$(go version -m "$tree/vodstore" | awk '$1 == "mod" { print substr($3, 2) }')
-  mkdir "$tree/deploy"
-  cp -r README.md CHANGELOG.md LICENSE docs scenarios "$tree"
-  cp -r deploy/{systemd,nginx,monitoring} "$tree/deploy"
+  cp -r --parents "${documents[@]}" "$tree"
   print_third_party_licenses >"$tree/THIRD_PARTY_LICENSES"
   build_archive "$tree" "vodstore_${version}_linux_$architecture"
   build_package "$tree" "$version" "$architecture"

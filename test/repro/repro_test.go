@@ -20,12 +20,12 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts, which need root 
 
 const firstPort, portsPerScript = 2000, 200
 
-// TestScripts expects a failure of each script that the README lists as a known issue.
+// TestScripts expects a failure of each script that KNOWN_ISSUES.md lists.
 func TestScripts(t *testing.T) {
 	if !*runsScripts {
 		t.Skip("needs -scripts")
 	}
-	readme, err := os.ReadFile(filepath.Join(testcluster.GetModuleDirectory(), "README.md"))
+	knownIssues, err := os.ReadFile(filepath.Join(testcluster.GetModuleDirectory(), "KNOWN_ISSUES.md"))
 	require.NoError(t, err)
 	paths, err := filepath.Glob("*/*.py")
 	require.NoError(t, err)
@@ -47,7 +47,7 @@ func TestScripts(t *testing.T) {
 			command := exec.CommandContext(t.Context(), path, executable)
 			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "SOURCE_DIR="+testcluster.GetModuleDirectory(), "PYTHONDONTWRITEBYTECODE=1")
 			output, err := command.CombinedOutput()
-			if command.ProcessState.ExitCode() == 1 && strings.Contains(string(readme), "`"+name+"`") {
+			if command.ProcessState.ExitCode() == 1 && strings.Contains(string(knownIssues), "`"+name+"`") {
 				t.Skipf("known issue %s:\n%s", name, output)
 			}
 			require.NoError(t, err, "%s", output)
