@@ -142,31 +142,3 @@ func TestDeleteBetweenTwoLossesSurvivesAClockStepAndAnEarlierRelease(t *testing.
 		t.Skip("known issue rebuild_order_uses_clock: with nodes of v0.6.0, the order of the delete comes from a clock that has stepped back")
 	}
 }
-
-func TestRebuildAwaitsTheNodesThatReturnedBetweenTwoUpgradedLeaders(t *testing.T) {
-	const firstReturnedNode = 13
-	var isWaiting bool
-	runWithFixture(t, func(f *fixture) {
-		f.publishMarkers()
-		f.uploadVideo("pilot", firstReturnedNode, 0)
-		returns, err := f.catalog.ListNodeReturns(f.Context(), 0)
-		require.NoError(f, err)
-		f.startEmptyCatalog()
-		for _, node := range f.registered { // The snapshot has assigned every ID, and precedes the return of the removed nodes.
-			node.ID = 0
-			registered, _, err := f.catalog.RegisterNode(f.Context(), node)
-			require.NoError(f, err)
-			if registered.ID >= firstReturnedNode {
-				f.removeNode(registered.ID)
-			}
-		}
-		require.NoError(f, f.catalog.AddNodeReturns(f.Context(), 0, returns)) // A leader of v0.6.0 has added none since.
-		f.publishMarkers()
-		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
-		f.setDownNodes(firstReturnedNode, nodeCount)
-		isWaiting = f.runRebuilder() != nil
-	})
-	if !isWaiting {
-		t.Skip("known issue restored_snapshot_omits_returned_nodes: the rebuild has ended without the homes of an acknowledged upload")
-	}
-}

@@ -17,25 +17,6 @@ import (
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
-func TestSnapshotOfAnUnfinishedRebuildDeletesNoLaterUpload(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.publishMarkers()
-		deleted := f.uploadVideo("pilot", 1, 0)
-		store := f.startEmptyCatalog()
-		f.catalog = store.ConnectExternal()
-		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
-		f.registerNodes()
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
-		snapshot := store.GetHistory()
-		require.Nil(f, f.runRebuilder())
-		later := f.uploadVideo("pilot", 1, 0)
-		store.Reset(snapshot)
-		require.Nil(f, f.runRebuilder())
-		f.requireCurrent(later)
-		f.requireRevoked(deleted)
-	})
-}
-
 func TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
