@@ -168,7 +168,7 @@ func (t *Track) parsePlaylist(body []byte, path string) error {
 		case reference.Kind == hls.KindSegment:
 			segment.Start, segment.Duration = position, duration
 			t.Segments, position = append(t.Segments, segment), position+segment.Duration
-		case reference.Kind != hls.KindInit:
+		case reference.Kind != hls.KindInit || reference.IsOptional:
 		case t.Init != nil && *t.Init != segment:
 			return fmt.Errorf("%w: it has several initialization sections", errors.ErrUnsupported)
 		default:

@@ -232,11 +232,11 @@ func (t *playlistTrack) readSegments(m *manifest.Manifest, text string) error {
 		return err
 	}
 	for _, reference := range playlist.References {
+		if reference.IsOptional && reference.Kind != hls.KindOther && !hasContent(m, reference) {
+			return fmt.Errorf("%w: playlist %q has a gap without media at %.200q", ErrNoMPD, t.Path, reference.Path)
+		}
 		switch reference.Kind {
 		case hls.KindSegment:
-			if reference.IsGap && !hasContent(m, reference) {
-				return fmt.Errorf("%w: playlist %q has a gap without media at %.200q", ErrNoMPD, t.Path, reference.Path)
-			}
 			t.segments = append(t.segments, reference)
 		case hls.KindInit:
 			t.init = cmp.Or(t.init, reference)

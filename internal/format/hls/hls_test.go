@@ -173,3 +173,30 @@ func TestGapAppliesToTheNextSegmentOnly(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, true, false, true}, gaps)
 }
+
+func TestURIsThatPlayersDoNotLoadAreOptional(t *testing.T) {
+	playlist, err := ParsePlaylist("", `#EXTM3U
+#EXT-X-SESSION-DATA:DATA-ID="a",URI="required.json"
+#EXT-X-KEY:METHOD=AES-128,URI="required.key"
+#EXT-X-MAP:URI="optional.mp4"
+#EXT-X-PART:DURATION=1,URI="optional.part",GAP=YES
+#EXT-X-GAP
+#EXTINF:2,
+optional.m4s
+#EXT-X-MAP:URI="required.mp4"
+#EXT-X-PART:DURATION=1,URI="required.part"
+#EXTINF:2,
+required.m4s
+#EXT-X-GAP
+#EXTINF:2,
+optional.m4s
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="optional.part"
+#EXT-X-RENDITION-REPORT:URI="optional.m3u8"
+#EXT-X-VENDOR:URI="optional.bin"
+`, 20)
+	require.NoError(t, err)
+	require.Len(t, playlist.References, 12)
+	for _, reference := range playlist.References {
+		require.Equal(t, strings.HasPrefix(reference.Path, "optional"), reference.IsOptional, reference.Path)
+	}
+}

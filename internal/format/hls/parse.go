@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -38,8 +39,11 @@ type Reference struct {
 	Kind Kind
 	// IsVariant is true for the URI of an EXT-X-STREAM-INF tag.
 	IsVariant bool
-	// IsGap is true for a segment with EXT-X-GAP. Players do not load it, so its file need not exist.
+	// IsGap is true for a segment with EXT-X-GAP.
 	IsGap bool
+	// IsOptional means that players of a complete playlist do not load the URI, so its file need not exist: it is
+	// a gap, an init segment of only gaps, or in an unknown tag or one for live streams.
+	IsOptional bool
 	// Offset and Length are the byte range. Length is 0 for the whole file.
 	Offset, Length int64
 	Seconds        float64
@@ -106,7 +110,21 @@ func ParsePlaylist(playlistPath, text string, maxReferences int) (*Playlist, err
 	if parser.pending != nil {
 		return nil, errors.New("its last tag has no URI, so it is truncated")
 	}
+	markOptionalInitSegments(parser.References)
 	return &parser.Playlist, nil
+}
+
+// markOptionalInitSegments sets IsOptional for each init segment that applies to gaps only.
+func markOptionalInitSegments(references []Reference) {
+	hasGap, hasMedia := false, false
+	for index, reference := range slices.Backward(references) {
+		switch reference.Kind {
+		case KindSegment:
+			hasGap, hasMedia = hasGap || reference.IsGap, hasMedia || !reference.IsGap
+		case KindInit:
+			references[index].IsOptional, hasGap, hasMedia = hasGap && !hasMedia, false, false
+		}
+	}
 }
 
 // ErrTooManyReferences is returned by ParsePlaylist past maxReferences.
@@ -133,6 +151,7 @@ func (p *playlistParser) parseLine(line string) error {
 		}
 		reference, byteRange := *p.pending, p.byteRange
 		reference.IsGap = p.isGap && reference.Kind == KindSegment
+		reference.IsOptional = reference.IsGap
 		p.pending, p.byteRange, p.isGap = nil, "", false
 		return p.addReference(reference, line, byteRange)
 	case tag == "#EXTINF":
@@ -180,6 +199,12 @@ func (p *playlistParser) parseURIAttribute(tag, line string) error {
 			return nil
 		}
 		p.HasInternalKey = true
+	case "#EXT-X-SESSION-DATA":
+	case "#EXT-X-PART":
+		gap, _ := getAttribute(line, "GAP")
+		reference.IsOptional = gap == "YES"
+	default:
+		reference.IsOptional = true
 	}
 	byteRange, _ := getAttribute(line, "BYTERANGE")
 	return p.addReference(reference, uri, byteRange)
