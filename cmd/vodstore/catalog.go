@@ -103,7 +103,7 @@ func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []catalo
 			if shard.IsOverQuota { // This is no error, because the rolling restart that ends it waits for this command's success.
 				shard.Detail += "; exceeds its quota and refuses writes"
 			}
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, status.FirstShardIndex+index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
 		}
 	}
 	return errors.Join(table.Flush(), err)
@@ -207,9 +207,6 @@ func (c *catalogRebuildCommand) Run(ctx context.Context) error {
 		}
 		if err := server.WaitForIncarnation(ctx, identity); err != nil {
 			return err
-		}
-		if err := store.CheckScanSupport(ctx); err != nil {
-			return fmt.Errorf("the rebuild has begun, but cannot proceed: %w", err)
 		}
 		fmt.Println("The controller rebuilds the catalog once the storage nodes answer. Until then no video can be started: see vodstore status.")
 		return nil

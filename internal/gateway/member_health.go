@@ -97,7 +97,7 @@ func (r memberReport) listFullShards() (indexes []int) {
 	for _, status := range r.statuses {
 		for index, shard := range status.Shards {
 			if shard.IsOverQuota {
-				indexes = append(indexes, status.FirstShardIndex+index)
+				indexes = append(indexes, index)
 			}
 		}
 	}

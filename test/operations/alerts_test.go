@@ -29,7 +29,7 @@ func TestRepairStalledAlertCountsOnlyCommittedRepairs(t *testing.T) {
 	runRuleTest(t, stalledRepairRuleTest)
 }
 
-// The first cluster has an external etcd. The members of the second stop after 10 minutes.
+// The members of the first cluster are not scraped. The members of the second stop after 10 minutes.
 const leaderlessShardRuleTest = `
 rule_files: [%q]
 tests:

@@ -154,23 +154,12 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 	return summary, errors.Join(encoder.Encode(backupBatch{Trailer: &trailer}), compressor.Close())
 }
 
-// readCounters returns the highest incarnation of any shard and the newest node ID. It refuses shards in another order.
+// readCounters returns the highest incarnation of any shard and the newest node ID.
 func (c *Catalog) readCounters(ctx context.Context) (incarnation uint64, lastNodeID video.NodeID, err error) {
 	for _, shard := range c.shards {
 		var fence cluster.Fence
-		stored, err := shard.readKeys(ctx, fenceKey, shardCountKey)
-		if err := cmp.Or(err, stored.decodeValue(fenceKey, &fence), c.checkStoredShardCount(ctx, shard, stored[shardCountKey])); err != nil {
+		if _, err := shard.readValue(ctx, fenceKey, &fence); err != nil {
 			return 0, 0, err
-		}
-		if c.isExternal && stored[shardCountKey] == nil {
-			if err := shard.checkHasOwnRecord(ctx); err != nil {
-				return 0, 0, err
-			}
-		}
-		if c.isExternal && stored[shardCountKey] == nil && shard.index == 0 {
-			if err := c.checkLastShardIsUsed(ctx); err != nil {
-				return 0, 0, err
-			}
 		}
 		incarnation = max(incarnation, fence.Incarnation)
 	}

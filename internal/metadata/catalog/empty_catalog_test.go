@@ -38,8 +38,7 @@ func TestPremieresAreUnavailableUntilTheBackupIsLoaded(t *testing.T) {
 
 func TestShardCountOfAStaleClientDoesNotOverrideTheMembers(t *testing.T) {
 	client := startEmptyCatalog(t, 2)
-	client.isExternal = false
-	require.NoError(t, client.shards[0].setValue(t.Context(), shardCountKey, encodeValue(shardPosition{Count: 1})))
+	require.NoError(t, client.shards[0].setValue(t.Context(), shardCountKey, encodeValue(1)))
 	require.NoError(t, client.CheckComplete(t.Context()))
 	require.NoError(t, client.BeginIncarnation(t.Context()))
 }
@@ -66,7 +65,7 @@ func TestReadsFailIfTheCatalogIsReplacedAfterTheirCheck(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			client := startEmptyCatalog(t, 1)
 			client.confirmsShards = true
-			require.NoError(t, client.shards[0].setValue(ctx, shardCountKey, encodeValue(shardPosition{Count: 1})))
+			require.NoError(t, client.shards[0].setValue(ctx, shardCountKey, encodeValue(1)))
 			client.CallAfterReads(1, func() { require.NoError(t, client.shards[0].setValue(ctx, shardCountKey, "")) })
 			_, err := readCatalog(client)
 			require.ErrorIs(t, err, ErrUnavailable)

@@ -3,31 +3,22 @@ package catalog
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
-// ExternalEtcdFile, if it exists in the credentials directory, replaces the metadata members by
-// etcd clusters that the operator runs, one for each shard.
-const ExternalEtcdFile = "external-etcd.json"
-
 // Endpoints locates the metadata store.
 type Endpoints struct {
 	Shards [][]string  // the host:port of every member of every shard
 	TLS    *tls.Config // nil in tests only
-	// IsExternal means that the operator runs the store, and may have restored it from a snapshot.
+	// IsExternal is unused.
 	IsExternal bool
 	// DialOptions let a test replace the transport.
 	DialOptions []grpc.DialOption
@@ -55,13 +46,6 @@ func GetShardAddresses(controlAddress string, shardIndex int) (ShardAddresses, e
 
 // ListEndpoints returns the endpoints that Open uses.
 func ListEndpoints(cluster *credentials.Credentials) (Endpoints, error) {
-	text, err := os.ReadFile(cluster.Path(ExternalEtcdFile))
-	if err == nil {
-		return parseExternalEndpoints(cluster, text)
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return Endpoints{}, err
-	}
 	endpoints := Endpoints{Shards: make([][]string, cluster.ShardCount), TLS: cluster.NewTLSConfig()}
 	for index := range endpoints.Shards {
 		for _, member := range cluster.Members {
@@ -91,30 +75,4 @@ func dialMember(ctx context.Context, cluster *credentials.Credentials, shards []
 		}
 	}
 	return (&net.Dialer{}).DialContext(ctx, "tcp", address)
-}
-
-func parseExternalEndpoints(cluster *credentials.Credentials, text []byte) (Endpoints, error) {
-	var external struct {
-		FormatVersion   int        `json:"format_version"`
-		Shards          [][]string `json:"shards"`
-		AuthorityFile   string     `json:"ca_file"`
-		CertificateFile string     `json:"certificate_file"`
-		KeyFile         string     `json:"key_file"`
-		ServerName      string     `json:"server_name"`
-	}
-	path := cluster.Path(ExternalEtcdFile)
-	if err := json.Unmarshal(text, &external); err != nil {
-		return Endpoints{}, fmt.Errorf("parse %s: %w", path, err)
-	}
-	if external.FormatVersion != 1 || len(external.Shards) != cluster.ShardCount {
-		return Endpoints{}, fmt.Errorf("%s has format_version %d and %d shards, expected 1 and %d",
-			path, external.FormatVersion, len(external.Shards), cluster.ShardCount)
-	}
-	tlsConfig, err := transport.TLSInfo{
-		TrustedCAFile: external.AuthorityFile, CertFile: external.CertificateFile, KeyFile: external.KeyFile, ServerName: external.ServerName,
-	}.ClientConfig()
-	if err != nil {
-		return Endpoints{}, fmt.Errorf("load the certificates named in %s: %w", path, err)
-	}
-	return Endpoints{Shards: external.Shards, TLS: tlsConfig, IsExternal: true}, nil
 }

@@ -24,7 +24,7 @@ type controlState struct {
 	isClosed bool
 }
 
-// readControlState includes otherKeys in the snapshot. It refuses a catalog with another shard count.
+// readControlState includes otherKeys in the snapshot.
 func (c *Catalog) readControlState(ctx context.Context, otherKeys ...string) (state controlState, err error) {
 	keys := append(otherKeys, fenceKey, rebuildKey, reconcileKey, restoreKey, historyKey, shardCountKey, nodeCounterKey, nodeIDBaseKey)
 	if state.keySnapshot, err = c.shards[0].readKeys(ctx, keys...); err != nil {
@@ -32,7 +32,7 @@ func (c *Catalog) readControlState(ctx context.Context, otherKeys ...string) (st
 	}
 	state.isClosed = isShardClosed(state.keySnapshot)
 	state.counter, err = decodeNodeCounter(state.keySnapshot)
-	err = cmp.Or(err, state.decodeValue(fenceKey, &state.fence), state.decodeValue(rebuildKey, &state.rebuild), c.checkStoredShardCount(ctx, c.shards[0], state.keySnapshot[shardCountKey]))
+	err = cmp.Or(err, state.decodeValue(fenceKey, &state.fence), state.decodeValue(rebuildKey, &state.rebuild))
 	return state, err
 }
 
@@ -85,8 +85,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, request incarnationReque
 			// The clock also puts it after incarnations of which the catalog has lost every trace.
 			Incarnation: max(max(incarnation, request.knownIncarnation, stored.fence.Incarnation)+1, uint64(time.Now().Unix())),
 		}
-		// An external store may be a snapshot from the middle of a rebuild that uploads have followed.
-		if state.FirstIncarnation = state.Incarnation; stored.rebuild.IsIncomplete && !c.isExternal {
+		if state.FirstIncarnation = state.Incarnation; stored.rebuild.IsIncomplete {
 			state.FirstIncarnation = cmp.Or(stored.rebuild.FirstIncarnation, state.Incarnation)
 		}
 		operations := c.shards[0].listIncarnationOperations(stored.keySnapshot, stored.fence, &state)
@@ -160,7 +159,7 @@ func (s *shard) listIncarnationOperations(stored keySnapshot, fence cluster.Fenc
 	operations := []clientv3.Op{
 		clientv3.OpPut(fenceKey, encodeValue(fence)),
 		clientv3.OpPut(reconcileKey, encodeValue(state.Incarnation)),
-		s.putPosition(),
+		s.markOpened(),
 		beginHistory(),
 		clientv3.OpDelete(hidingPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),

@@ -64,13 +64,6 @@ func TestInterruptedCommandKeepsOnlyTakedownsOfAnIncompleteRebuild(t *testing.T)
 	require.Zero(t, countTakedowns(t, client))
 }
 
-func TestNewIncarnationDropsTakedownsOfAnExternalSnapshot(t *testing.T) {
-	client := catalogtest.Start(t, 1)
-	beginRebuildWithTakedowns(t, client, 1)
-	require.NoError(t, client.BeginIncarnation(t.Context()))
-	require.Zero(t, countTakedowns(t, client))
-}
-
 func TestFirstWriteOfAnIncarnationDeposesTheController(t *testing.T) {
 	store := memoryetcd.Start(t, 2)
 	client := store.Connect()

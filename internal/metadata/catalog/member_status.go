@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +18,7 @@ const statusTimeout = time.Second
 type MemberStatus struct {
 	control.MemberStatus
 	Address string
-	// FirstShardIndex is the index of Shards[0]. An endpoint of an external etcd has only one shard.
-	FirstShardIndex int
-	Err             error
+	Err     error
 }
 
 // GetMemberStatuses asks all members concurrently and returns their statuses in the order of identity.
@@ -41,4 +40,18 @@ func GetMemberStatuses(ctx context.Context, client *http.Client, identity creden
 	}
 	group.Wait()
 	return statuses
+}
+
+// ProbeMembers returns the statuses of the metadata members, and whether a majority of them serves each shard.
+func (c *Catalog) ProbeMembers(ctx context.Context, client *http.Client, cluster *credentials.Credentials) (statuses []MemberStatus, isAvailable bool) {
+	statuses = GetMemberStatuses(ctx, client, cluster.ReloadIdentity())
+	servingCounts := make([]int, len(c.shards))
+	for _, status := range statuses {
+		for index, shard := range status.Shards {
+			if shard.HasLeader {
+				servingCounts[index]++
+			}
+		}
+	}
+	return statuses, slices.Min(servingCounts) > len(statuses)/2
 }

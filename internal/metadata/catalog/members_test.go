@@ -128,15 +128,6 @@ func TestClientFindsFastestMember(t *testing.T) {
 	}
 }
 
-// delayedMember, like etcd before 3.7, lacks RangeStream.
-func TestScanNamesTheRequiredEtcdVersion(t *testing.T) {
-	shards := [][]string{serveMembers(t, listingMember{record: &video.Record{ID: "pilot"}}), serveMembers(t, delayedMember{})}
-	client, err := Connect(Endpoints{Shards: shards, IsExternal: true})
-	require.NoError(t, err)
-	defer client.Close()
-	require.ErrorContains(t, client.CheckScanSupport(t.Context()), "shard 1: expected etcd 3.7 or later")
-}
-
 // electingMember fails its first RangeStream as a member does whose leader changes.
 type electingMember struct {
 	listingMember

@@ -45,7 +45,7 @@ func VisitRecordNodes(entry *mvccpb.KeyValue, visit func(video.NodeID)) error {
 }
 
 // ScanNodePlacements is ScanPlacements for the versions with a copy on one of nodes. Its cost is
-// proportional to their number, except on an external etcd (journal/node-index.md).
+// proportional to their number (journal/node-index.md).
 func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes []video.NodeID, visit func(*video.Placement) error) error {
 	if len(nodes) == 0 {
 		return nil

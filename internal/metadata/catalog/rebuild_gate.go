@@ -27,6 +27,14 @@ var ErrCatalogReplaced = fmt.Errorf("%w", ErrTooFewNodes)
 // ErrShardLost means that a shard which has answered before is empty, although shard 0 is not.
 var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", ErrUnavailable)
 
+// shardCountKey marks a shard that has been opened. One without it may be the empty replacement of a lost one: see confirmShard.
+// Its value is not read.
+const shardCountKey = "c/shard-count"
+
+func (s *shard) markOpened() clientv3.Op {
+	return clientv3.OpPut(shardCountKey, encodeValue(len(s.catalog.shards)))
+}
+
 // suspension identifies one value of reconcileKey. The zero value stands for its absence.
 type suspension struct {
 	incarnation uint64
@@ -58,9 +66,6 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 			return nil, 0, err
 		}
 		if shardCount := results[len(operations)+1]; len(shardCount) > 0 {
-			if err := s.catalog.checkStoredShardCount(ctx, s, shardCount[0]); err != nil {
-				return nil, 0, err
-			}
 			s.catalog.recordOpenedShard(ctx, s, shardCount[0].ModRevision)
 		} else if current.revision == 0 && !isConfirmed && s.catalog.confirmsShards {
 			if err := s.catalog.confirmShard(ctx, s); err != nil {
@@ -122,15 +127,10 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 	} else if state.isIncomplete() {
 		return ErrRebuilding
 	}
-	if c.isExternal {
-		if _, err := c.verifyShardCount(ctx); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
 	defer cancel()
 	// After a failure, as in a full shard, the next read repeats the check.
-	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(shard.putPosition()).Commit()
+	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(shard.markOpened()).Commit()
 	return nil
 }
 

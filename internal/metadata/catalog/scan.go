@@ -11,15 +11,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// These gRPC headers of a RangeStream call allow a metadata member to do less work. An external
-// etcd ignores them and sends the whole range in order, which is also a valid answer.
+// These gRPC headers of a RangeStream call allow a metadata member to do less work.
+// The whole range in order is also a valid answer.
 const (
 	// UnorderedHeader means that the keys may be sent in any order.
 	UnorderedHeader = "vodstore-unordered"
@@ -69,16 +67,6 @@ func (s *shard) scanRange(ctx context.Context, keys keyRange, visit func(*mvccpb
 			return err
 		}
 	}
-}
-
-// CheckScanSupport returns an error unless every external etcd answers a scan, which versions before 3.7 do not.
-func (c *Catalog) CheckScanSupport(ctx context.Context) error {
-	if !c.isExternal {
-		return nil
-	}
-	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-		return shard.scan(ctx, fenceKey, func(*mvccpb.KeyValue) error { return nil })
-	})
 }
 
 // scanSnapshot visits the keys of one revision, in any order. It is for ranges that are most of
@@ -137,8 +125,6 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 		return consumeErr
 	case isTransient(err):
 		return s.members.newUnavailableError(err)
-	case status.Code(err) == codes.Unimplemented:
-		return fmt.Errorf("scan catalog shard %d: expected etcd 3.7 or later: %w", s.index, err)
 	default:
 		return fmt.Errorf("scan catalog shard %d: %w", s.index, err)
 	}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
@@ -72,9 +71,6 @@ func (r *replica) saveIncarnation(server *etcdadapter.Server) error {
 // WaitForIncarnation returns once a majority of each shard's replicas has stored the catalog's incarnation.
 // If all members stopped with only a minority having done so, the other disks would count as empty.
 func WaitForIncarnation(ctx context.Context, identity *credentials.Credentials) error {
-	if fileutil.Exist(identity.Path(catalog.ExternalEtcdFile)) {
-		return nil
-	}
 	store, err := catalog.Open(identity)
 	if err != nil {
 		return err

@@ -26,6 +26,16 @@ const (
 	SigningKeysFile  = "signing-keys"
 )
 
+// externalEtcdFile made v0.7.0 and earlier releases use an etcd that the operator ran.
+const (
+	externalEtcdFile    = "external-etcd.json"
+	externalEtcdMessage = `%s names an external etcd, which is no longer supported. Move the catalog to the built-in metadata members:
+  1. With the previous release, run vodstore catalog backup, and then stop all nodes.
+  2. On every machine, delete that file, and set metadata_members in identity.json.
+  3. With this release, run vodstore catalog init --restore for each member, and start the members.
+  4. Run vodstore catalog restore, and start the other nodes`
+)
+
 // ServerName is the name in every node certificate. The cluster's own authority proves
 // membership, so certificates do not depend on addresses.
 const ServerName = "vodstore.internal"
@@ -67,6 +77,9 @@ func Load(directory string) (*Credentials, error) {
 	}
 	if loaded.FormatVersion != identityFormatVersion {
 		return nil, fmt.Errorf("%s has format_version %d, expected %d", loaded.Path(IdentityFile), loaded.FormatVersion, identityFormatVersion)
+	}
+	if _, err := os.Stat(loaded.Path(externalEtcdFile)); err == nil {
+		return nil, fmt.Errorf(externalEtcdMessage, loaded.Path(externalEtcdFile))
 	}
 	authority, err := os.ReadFile(loaded.Path(AuthorityFile))
 	if err != nil {

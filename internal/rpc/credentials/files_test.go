@@ -201,3 +201,12 @@ func TestFirstScopedTokenHasTheGroupOfTheTokensFile(t *testing.T) {
 	require.EqualValues(t, 0o640, info.Mode())
 	require.EqualValues(t, groupID, info.Sys().(*syscall.Stat_t).Gid)
 }
+
+func TestExternalEtcdIsRefusedWithTheMigrationSteps(t *testing.T) {
+	created, err := Create(t.TempDir(), 1, nil)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(created.Path("external-etcd.json"), []byte("{}"), 0o600))
+	_, err = Load(created.Directory)
+	require.ErrorContains(t, err, "no longer supported")
+	require.ErrorContains(t, err, "vodstore catalog restore")
+}

@@ -63,13 +63,8 @@ func Start(t testing.TB, shardCount int) *Store {
 }
 
 // Connect returns a client that is closed at the end of the test.
-func (s *Store) Connect() *catalog.Catalog { return s.connectClient(false) }
-
-// ConnectExternal returns a client that treats the store as an external etcd.
-func (s *Store) ConnectExternal() *catalog.Catalog { return s.connectClient(true) }
-
-func (s *Store) connectClient(isExternal bool) *catalog.Catalog {
-	endpoints := catalog.Endpoints{DialOptions: s.getDialOptions(), IsExternal: isExternal}
+func (s *Store) Connect() *catalog.Catalog {
+	endpoints := catalog.Endpoints{DialOptions: s.getDialOptions()}
 	for shardIndex := range s.GetHistory() {
 		endpoints.Shards = append(endpoints.Shards, []string{strconv.Itoa(shardIndex)})
 	}
