@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: vodstore
   version: "1"
-  description: Any gateway serves the whole API. An acknowledged write is visible to every later /v1/ request and every start. Running streams learn of a delete or a purge within 10 s.
+  description: Any gateway serves the whole API. An acknowledged write is visible to every later /v1/ request and every start. Running streams learn of a delete or a purge within 10 s. A /v1/ request with a query parameter, a JSON field or a condition of a write that its operation does not declare gets 400.
 security:
   - token: []
 
@@ -39,6 +39,7 @@ paths:
         - {$ref: "#/components/parameters/ReprDigest"}
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: source_name, in: query, description: "The name from which the ID was derived. If the ID ends with its hash, searches find its words.", schema: {type: string}}
+        - {name: entry, in: query, description: "The path in the tar archive of the playlist or MPD to serve. Without it, an archive with several possible titles gets 422, whose detail names the candidates.", schema: {type: string}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
         description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS or DASH directory or of the parts of a title.
@@ -367,7 +368,7 @@ paths:
         - {$ref: "#/components/parameters/IfNotDeleted"}
         - {$ref: "#/components/parameters/IfPublicRevision"}
         - {$ref: "#/components/parameters/ReprDigest"}
-        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes, source_name and public (one pattern per line).", schema: {type: string}}
+        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally entry, segment_bytes, source_name and public (one pattern per line). Other keys, such as filename, are ignored.", schema: {type: string}}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
       responses:
@@ -492,6 +493,7 @@ paths:
     delete:
       operationId: undrainNode
       summary: Let a storage node accept copies again
+      description: A retired node gets 409.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "2XX": {description: The node is active.}
@@ -639,7 +641,7 @@ components:
       content: {"*/*": {}}
     Problem:
       description: >-
-        400 invalid parameter, 401 missing or wrong token, 403 missing scope, invalid or expired path, hidden file or injection not allowed,
+        400 invalid, unknown or repeated parameter or field, 401 missing or wrong token, 403 missing scope, invalid or expired path, hidden file or injection not allowed,
         404 not found, 408 stalled upload, 409 wrong state, 412 precondition failed, 413 too large, 415 unsupported format,
         416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -913,7 +915,7 @@ components:
       properties:
         name: {type: string}
         role: {type: string, enum: [metadata, storage, gateway, controller]}
-        state: {type: string, enum: [up, down, starting, draining, drained]}
+        state: {type: string, enum: [up, down, starting, draining, drained, retired], description: "A retired storage node was removed or declared lost, and has returned. It keeps its files until it is drained."}
         leader: {type: boolean}
         down: {type: boolean, description: "The node does not answer, also while it is draining or drained."}
         down_since: {type: string, format: date-time}

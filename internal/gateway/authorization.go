@@ -91,7 +91,7 @@ func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
 			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
 			return
 		}
-		isWrite := request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions
+		isWrite := isWriteMethod(request.Method)
 		if isWrite {
 			audited := &auditedWriter{ResponseWriter: writer, logger: g.node.Logger, tokenName: caller.name, videoID: g.findVideoID(request), request: request}
 			defer audited.logOnce(0) // The handler aborted without a response.

@@ -24,6 +24,8 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 	}
 	ramp := time.Duration(premiere.RampSeconds * float64(time.Second))
 	switch {
+	case premiere.VideoID != "" && premiere.VideoID != id:
+		return api.NewProblem(http.StatusBadRequest, "video_id is %.200q, expected none or the path's ID %q", premiere.VideoID, id)
 	case premiere.StartsAt.IsZero():
 		return api.NewProblem(http.StatusBadRequest, "starts_at is missing, expected an RFC 3339 time")
 	case premiere.StartsAt.UTC().Year() > maxPremiereYear:

@@ -6,6 +6,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	strictjson "github.com/go-json-experiment/json"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/dash"
@@ -100,18 +104,26 @@ func readJSON(writer http.ResponseWriter, request *http.Request, value any) erro
 	return readLimitedJSON(writer, request, maxJSONBodyBytes, value)
 }
 
+var errEmptyBody = api.NewProblem(http.StatusBadRequest, "the body is empty, expected JSON")
+
+// readLimitedJSON refuses unknown and repeated fields. Unlike encoding/json, it distinguishes names by case.
 func readLimitedJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
 	extendReadDeadline(writer)
-	decoder := json.NewDecoder(&boundedJSONReader{source: http.MaxBytesReader(writer, request.Body, maxBytes)})
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	text, err := io.ReadAll(&boundedJSONReader{source: http.MaxBytesReader(writer, request.Body, maxBytes)})
+	if err != nil {
 		return describeBodyError("invalid JSON body", err)
 	}
-	endOffset := decoder.InputOffset()
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: expected its end after the value, at offset %d", endOffset)
+	if clearReadDeadline(writer); len(text) == 0 {
+		return errEmptyBody
+	} else if !utf8.Valid(text) {
+		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: it is not UTF-8")
 	}
-	clearReadDeadline(writer)
+	err = strictjson.Unmarshal(text, value, strictjson.RejectUnknownMembers(true))
+	if semantic, found := errors.AsType[*strictjson.SemanticError](err); found && errors.Is(err, strictjson.ErrUnknownName) {
+		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: unknown field %.200q", strings.TrimPrefix(string(semantic.JSONPointer), "/"))
+	} else if err != nil {
+		return describeBodyError("invalid JSON body", err)
+	}
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"net/url"
 	"path"
 	"path/filepath"
 	"strings"
@@ -103,6 +102,7 @@ func addUploadSlash(next http.Handler) http.Handler {
 	})
 }
 
+// newAPIMux has the routes. Each accepts only the input that api/openapi.yaml declares for it.
 func (g *gateway) newAPIMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]handlerFunc{
@@ -162,7 +162,7 @@ func repeatAfterRemoval(handler handlerFunc) handlerFunc {
 	}
 }
 
-// describeRoutingErrors replaces the mux's plain text 404 and 405 responses by problems.
+// describeRoutingErrors replaces the mux's plain text 404 and 405 responses by problems, and refuses undeclared input.
 func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler, pattern := mux.Handler(request)
@@ -175,12 +175,12 @@ func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 			api.NewProblem(http.StatusBadRequest, "the path %.200q has an empty segment or a dot segment", request.URL.Path).Write(writer)
 			return
 		}
-		if _, err := url.ParseQuery(request.URL.RawQuery); err != nil { // URL.Query would drop the parameter.
-			api.NewProblem(http.StatusBadRequest, "invalid query string: %s", err).Write(writer)
-			return
-		}
 		if pattern != "" {
-			mux.ServeHTTP(writer, request)
+			if err := refuseUndeclaredInput(writer, request, pattern); err != nil {
+				toProblem(err).Write(writer)
+			} else {
+				mux.ServeHTTP(writer, request)
+			}
 			return
 		}
 		recorder := &response.StatusRecorder{ResponseWriter: writer}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/sovira/vodstore/api"
@@ -18,26 +16,16 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 )
 
-// parseQuery sets mayReplace and the attributes. It refuses other parameters, so that a misspelled attribute is not lost.
+// parseQuery sets mayReplace and the attributes.
 func (e *trackEdit) parseQuery(query url.Values) error {
-	var stream *string
-	var mayReplace *bool
-	texts := map[string]**string{"stream": &stream, "label": &e.attributes.Label, "language": &e.attributes.Language, "role": &e.attributes.Role}
-	flags := map[string]**bool{"replace": &mayReplace, "default": &e.attributes.Default, "forced": &e.attributes.Forced}
-	for _, name := range slices.Sorted(maps.Keys(query)) {
-		switch isSet, err := strconv.ParseBool(query.Get(name)); {
-		case texts[name] != nil:
-			*texts[name] = new(query.Get(name))
-		case flags[name] == nil:
-			return api.NewProblem(http.StatusBadRequest, "the query has the parameter %.40q, expected label, language, role, default, forced, stream or replace", name)
-		case err != nil:
-			return api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected true or false", name, query.Get(name))
-		default:
-			*flags[name] = &isSet
+	for name, text := range map[string]**string{"label": &e.attributes.Label, "language": &e.attributes.Language, "role": &e.attributes.Role} {
+		if query.Has(name) {
+			*text = new(query.Get(name))
 		}
 	}
-	e.setsAttributes = e.attributes != media.TrackAttributes{} && !e.isRemoval
-	e.attributes.Stream, e.mayReplace = query.Get("stream"), *cmp.Or(mayReplace, new(true))
+	e.attributes.Default, e.attributes.Forced = getBooleanParameter(query, "default"), getBooleanParameter(query, "forced")
+	e.setsAttributes = e.attributes != media.TrackAttributes{}
+	e.attributes.Stream, e.mayReplace = query.Get("stream"), *cmp.Or(getBooleanParameter(query, "replace"), new(true))
 	if err := e.attributes.Validate(); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	} else if !e.setsAttributes && !e.hasContent && !e.isRemoval {
