@@ -909,6 +909,7 @@ components:
         limit_operations_per_second: {type: number, description: The limit of each disk's sustained operations.}
         limit_bytes_per_second: {type: number, description: The limit of each disk's sustained transfer rate.}
         burst_seconds: {type: number, description: The time for which an idle disk accumulates the allowance of those limits.}
+        inner_rate_ratio: {type: number, description: "The transfer rate of the innermost zone over that of the outermost. `bytes_per_second` is then the mean, and each file lies at its real block address."}
     Node:
       type: object
       required: [name, role, state, leader, fragment_reads, service_model]
