@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -26,6 +27,8 @@ type history struct {
 	incarnation uint64
 	// hasChangedVideo is set by a purge or an edit of patterns that had an effect, and so has marked its own notices.
 	hasChangedVideo bool
+	// hasPendingWrite is set by the commit of a change with markers.
+	hasPendingWrite atomic.Bool
 }
 
 type historyContextKey struct{}
@@ -36,7 +39,8 @@ func getHistory(ctx context.Context) *history {
 	return current
 }
 
-func (s *shard) readHistory(ctx context.Context) (*history, error) {
+// withHistory returns a context with the present history of the shard.
+func (s *shard) withHistory(ctx context.Context) (context.Context, error) {
 	results, err := s.read(ctx, clientv3.OpGet(historyKey), clientv3.OpGet(fenceKey))
 	if err != nil {
 		return nil, err
@@ -47,7 +51,7 @@ func (s *shard) readHistory(ctx context.Context) (*history, error) {
 	if len(results[0]) > 0 {
 		current.id = string(results[0][0].Value)
 	}
-	return current, err
+	return context.WithValue(ctx, historyContextKey{}, current), err
 }
 
 func (h *history) isUnchanged() clientv3.Cmp {
@@ -65,24 +69,24 @@ func (s *shard) checkHistory(ctx context.Context, expected *history) error {
 	return err
 }
 
-// runConfirmed runs write, which commits to the shard of id and then writes markers, and returns its result
-// only if no rebuild has begun meanwhile. Every later rebuild reads those markers. Once one has begun,
-// the shard rejects the remaining transactions of write, and the storage nodes reject its markers.
+// runConfirmed runs write, which may read unpublished writes of id and commit further ones, and then publishes them all. It
+// returns the result of write only if no rebuild has begun meanwhile, so every later rebuild reads their markers. Once
+// one has begun, the shard rejects the remaining transactions of write, and the storage nodes reject its markers.
 func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(context.Context) error) error {
 	shard := c.getShard(id)
-	before, err := shard.readHistory(ctx)
+	ctx, err := shard.withHistory(ctx)
 	if err != nil {
 		return err
 	}
-	writeContext := context.WithValue(ctx, historyContextKey{}, before)
-	// The delete of an absent video is acknowledged too, and ErrTooFewMarkers claims an effect.
-	if err = write(writeContext); err == nil || errors.Is(err, ErrNotFound) {
-		err = cmp.Or(c.writePendingMarker(writeContext, id), err)
+	if err = write(ctx); getHistory(ctx).hasPendingWrite.Load() {
+		ctx = context.WithoutCancel(ctx)
+	} else if errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrTooFewMarkers) {
+		return err
 	}
-	if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrTooFewMarkers) {
-		return cmp.Or(shard.checkHistory(ctx, before), err)
+	if err == nil || errors.Is(err, ErrNotFound) { // The delete of an absent video is acknowledged too.
+		err = cmp.Or(c.writePendingMarker(ctx, id), err)
 	}
-	return err
+	return cmp.Or(shard.publishWrites(ctx, id), err)
 }
 
 // RunRepeatableWrite runs write, and then makes the deletions, purges and public files of id survive the loss

@@ -15,10 +15,14 @@ import (
 // maxMarkerBatchBytes bounds one call of a MarkerWriter, but for its last marker.
 const maxMarkerBatchBytes = 4 << 20
 
-// ErrTooFewMarkers means that a write has taken effect, but would not survive the loss of the catalog.
-var ErrTooFewMarkers = fmt.Errorf("%w: the write has taken effect, but too few storage nodes stored its marker: repeat the request", ErrUnavailable)
+var (
+	// ErrTooFewMarkers means that a write is committed, but would not survive the loss of the catalog.
+	ErrTooFewMarkers = fmt.Errorf("%w: a write is pending, because too few storage nodes stored its marker: repeat the request", ErrUnavailable)
+	// ErrTooFewInRange is the ErrTooFewMarkers of a removal that would survive, but that a gateway without metadata may miss.
+	ErrTooFewInRange = fmt.Errorf("%w", ErrTooFewMarkers)
+)
 
-// MarkerBatch is the markers of one write. Each Key has only its Version.
+// MarkerBatch is the markers of one write. Each Key has only its Version. It is a stored format.
 type MarkerBatch struct {
 	VideoID string
 	Markers []video.Marker
@@ -26,12 +30,12 @@ type MarkerBatch struct {
 	Homes          []video.Copy
 	OmitsWitnesses bool
 	// Incarnation is that in which a client's write began, or nil.
-	Incarnation *uint64
-	RosterLimit RosterLimit
+	Incarnation *uint64     `cbor:"-"`
+	RosterLimit RosterLimit `cbor:"-"`
 	// RebuiltIncarnation, unless nil, receives a cluster.Roster.RebuiltIncarnation that every later rebuild finds.
-	RebuiltIncarnation *uint64
+	RebuiltIncarnation *uint64 `cbor:"-"`
 	// HasHomeQuorum, unless nil, receives whether the Homes alone have stored enough markers for a rebuild.
-	HasHomeQuorum *bool
+	HasHomeQuorum *bool `cbor:"-"`
 }
 
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.

@@ -13,23 +13,29 @@ import (
 
 const (
 	keysPerPage = 4096
+	// maxOperationCount is etcd's limit for a transaction.
+	maxOperationCount = 128
 	// largeValuesPerPage values of etcd's largest size, 1.5 MiB, fit into maxResponseBytes.
 	largeValuesPerPage = 32
 )
 
 // readPages returns the entries of each operation at one revision, the newest if revision is 0. It uses one
-// transaction unless a range has over pageSize keys or the response exceeds maxResponseBytes.
+// transaction unless there are too many operations, a range has over pageSize keys, or the response exceeds maxResponseBytes.
 func (s *shard) readPages(ctx context.Context, operations []clientv3.Op, revision, pageSize int64) ([][]*mvccpb.KeyValue, int64, error) {
 	operations = slices.Clone(operations)
 	for index := range operations {
 		clientv3.WithLimit(pageSize)(&operations[index])
 		clientv3.WithRev(cmp.Or(operations[index].Rev(), revision))(&operations[index])
 	}
-	response, err := s.Txn(ctx).Then(operations...).Commit()
+	var response *clientv3.TxnResponse
+	var err error
+	if len(operations) <= maxOperationCount {
+		response, err = s.Txn(ctx).Then(operations...).Commit()
+	}
 	switch isTooLarge, half := status.Code(err) == codes.ResourceExhausted, len(operations)/2; {
 	case isTooLarge && pageSize > largeValuesPerPage:
 		return s.readPages(ctx, operations, revision, largeValuesPerPage)
-	case isTooLarge && half > 0:
+	case isTooLarge && half > 0, len(operations) > maxOperationCount:
 		first, revision, err := s.readPages(ctx, operations[:half], revision, pageSize)
 		if err != nil {
 			return nil, 0, err

@@ -130,7 +130,7 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 			next.conditions, next.operations = append(next.conditions, hasRevision(key, 0)), append(next.operations, clientv3.OpPut(key, encodeValue(stored)))
 		}
 		attempt.mayHaveCommitted.Store(true)
-		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations}
+		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations, markers: next.markers}
 		return sent, nil
 	})
 	if err == nil && isUsed {
@@ -204,7 +204,7 @@ func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDi
 			return ErrOutcomeUnknown
 		}
 		receipt.setRecords(&state.Versions[index].Record, nil)
-		return c.rewriteVersionMarkers(ctx, id, receipt)
+		return c.completeWrite(ctx, id, receipt)
 	})
 }
 
@@ -220,7 +220,11 @@ func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt
 	case receipt.HidingID != nil:
 		return c.completeHiding(ctx, id, *receipt.HidingID)
 	case receipt.Current != nil:
-		return c.rewriteVersionMarkers(ctx, id, receipt)
+		committed, _, err := receipt.DecodeRecords(id)
+		if err != nil {
+			return fmt.Errorf("receipt of video %q: %w", id, err)
+		}
+		return c.rewriteVersionMarkers(ctx, committed.Reference(), receipt.Replaced == nil)
 	}
 	if err != nil {
 		return err
@@ -229,17 +233,13 @@ func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt
 }
 
 // rewriteVersionMarkers writes the markers of the version that a write made current, or those of its removal.
-func (c *Catalog) rewriteVersionMarkers(ctx context.Context, id string, receipt *Receipt) error {
-	committed, _, err := receipt.DecodeRecords(id)
-	if err != nil {
-		return fmt.Errorf("receipt of video %q: %w", id, err)
-	}
-	if receipt.Replaced == nil { // It precedes the markers, so that every later drain repeats them.
-		if err := c.enableMarkerRepair(ctx, committed.Reference()); err != nil {
+func (c *Catalog) rewriteVersionMarkers(ctx context.Context, reference video.Reference, isFirst bool) error {
+	if isFirst { // It precedes the markers, so that every later drain repeats them.
+		if err := c.enableMarkerRepair(ctx, reference); err != nil {
 			return err
 		}
 	}
-	stored, err := c.GetVersion(ctx, committed.Reference())
+	stored, err := c.GetVersion(ctx, reference)
 	if err == nil {
 		if err = c.writeVersionMarkers(ctx, &stored.Record); stored.ExpiresAt.IsZero() {
 			return err
@@ -248,5 +248,5 @@ func (c *Catalog) rewriteVersionMarkers(ctx context.Context, id string, receipt 
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	return c.rewriteMarkers(ctx, id)
+	return c.rewriteMarkers(ctx, reference.ID)
 }

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -36,6 +38,7 @@ type shard struct {
 	shardCountRevision atomic.Int64 // of shardCountKey, once a read has found it
 	// rebuiltSuspension is the last suspension during which the catalog was found complete.
 	rebuiltSuspension atomic.Value
+	publications      singleflight.Group // by readers
 }
 
 func newShard(index int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*shard, error) {
@@ -50,6 +53,8 @@ func newShard(index int, addresses []string, tlsConfig *tls.Config, options ...g
 type change struct {
 	conditions []clientv3.Cmp
 	operations []clientv3.Op
+	// markers describe a change of a video. They are stored as a pending write, which requires runConfirmed.
+	markers MarkerBatch
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
 	// revision is set by update to that of the applied change.
@@ -75,14 +80,20 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 				attempt.mayHaveCommitted.Store(true)
 			}
 		}
+		operations := next.operations
+		if len(next.markers.Markers) > 0 && s.catalog.markerWriter != nil {
+			operations = append(slices.Clip(operations), putPendingWrite(next.markers))
+		}
 		writeContext, cancelWrite := context.WithTimeout(ctx, writeTimeout)
-		response, err := s.Txn(writeContext).If(next.conditions...).Then(next.operations...).Commit()
+		response, err := s.Txn(writeContext).If(next.conditions...).Then(operations...).Commit()
 		if writeContext.Err() != nil {
 			writeTimeout *= 2
 		}
 		cancelWrite()
 		if err == nil && response.Succeeded {
-			next.revision = response.Header.GetRevision()
+			if next.revision = response.Header.GetRevision(); expected != nil && len(next.markers.Markers) > 0 {
+				expected.hasPendingWrite.Store(true)
+			}
 			return nil
 		}
 		if next.wasRejected = err == nil; next.wasRejected && expected != nil {

@@ -246,13 +246,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	if len(options.PublicPatterns) > 0 {
 		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...), false
 	}
-	hasHomeQuorum := true
-	if batch.OmitsWitnesses {
-		batch.HasHomeQuorum = &hasHomeQuorum
-	}
-	if err = c.writeMarkers(ctx, batch); err == nil && !hasHomeQuorum {
-		err = c.rewriteVersionMarkers(ctx, record.ID, receipt)
-	}
+	err = c.writeCommitMarkers(ctx, batch)
 	if err != nil {
 		return nil, err
 	}

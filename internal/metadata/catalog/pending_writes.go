@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// A commit stores its markers in a pending key. To publish the write is to send them to the storage nodes, and
+// to delete that key. Any process may do that, and must before it acts on the write (journal/pending-writes.md).
+const (
+	// pendingPrefix + <id>!<random> holds a MarkerBatch.
+	pendingPrefix = "pending/"
+	// pendingSeparator precedes every character of an ID, so the keys are in the order of their IDs.
+	pendingSeparator          = "!"
+	maxConcurrentPublications = 32
+)
+
+func putPendingWrite(batch MarkerBatch) clientv3.Op {
+	return clientv3.OpPut(pendingPrefix+batch.VideoID+pendingSeparator+rand.Text(), encodeValue(batch))
+}
+
+func getPendingRange(id string) keyRange {
+	return getPrefixRange(pendingPrefix + id + pendingSeparator)
+}
+
+func parsePendingID(key []byte) string {
+	id, _, _ := strings.Cut(parseVideoID(key), pendingSeparator)
+	return id
+}
+
+// listPendingRanges returns the ranges of the videos whose keys, of the form <prefix><id>[/...], operations read.
+func listPendingRanges(operations []clientv3.Op) (ranges []keyRange) {
+	for _, operation := range operations {
+		if id := parseVideoID(operation.KeyBytes()); id != "" {
+			ranges = append(ranges, getPendingRange(id))
+		}
+	}
+	return slices.Compact(ranges)
+}
+
+func listRangeReads(ranges []keyRange, options ...clientv3.OpOption) (reads []clientv3.Op) {
+	for _, keys := range ranges {
+		reads = append(reads, clientv3.OpGet(keys.start, append(options, clientv3.WithRange(keys.end))...))
+	}
+	return reads
+}
+
+// readPublished implements readComplete. It publishes the pending writes of the videos that it has read, unless
+// the caller is a rebuild, which answers no client, or runs within runConfirmed, which publishes them at its end.
+func (s *shard) readPublished(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+	var ranges []keyRange
+	if getHistory(ctx) == nil && ctx.Value(rebuildBypassKey{}) == nil {
+		ranges = listPendingRanges(operations)
+	}
+	results, _, err := s.readCompleteWithRevision(ctx, slices.Concat(operations, listRangeReads(ranges, clientv3.WithKeysOnly()))...)
+	if err != nil {
+		return nil, err
+	} else if len(slices.Concat(results[len(operations):]...)) == 0 {
+		return results[:len(operations)], nil
+	}
+	err = s.runPublishedRead(ctx, func(ctx context.Context) (_ []keyRange, err error) {
+		results, err = s.readPublished(ctx, operations...)
+		return ranges, err
+	})
+	return results, err
+}
+
+// runPublishedRead runs read, and then publishes the pending writes in the ranges that it returns. If it returns
+// nil, all that read has seen of their videos survives the loss of the catalog.
+func (s *shard) runPublishedRead(ctx context.Context, read func(context.Context) ([]keyRange, error)) error {
+	ctx, err := s.withHistory(WithAttempt(ctx, nil))
+	if err != nil {
+		return err
+	}
+	ranges, err := read(ctx)
+	if err != nil {
+		return err
+	}
+	return s.forEachPendingVideo(ctx, ranges, func(ctx context.Context, entries []*mvccpb.KeyValue) error {
+		// The starts of a popular video must not each send the markers.
+		result := s.publications.DoChan(getHistory(ctx).id+string(entries[len(entries)-1].Key), func() (any, error) {
+			err := s.publishEntries(context.WithoutCancel(ctx), entries)
+			if errors.Is(err, ErrTooFewInRange) {
+				err = s.checkHistory(context.WithoutCancel(ctx), getHistory(ctx))
+			}
+			return nil, err
+		})
+		select {
+		case shared := <-result:
+			return shared.Err
+		case <-ctx.Done():
+			return fmt.Errorf("%w (video %q): %w", ErrTooFewMarkers, parsePendingID(entries[0].Key), ctx.Err())
+		}
+	})
+}
+
+// PublishPendingWrites returns nil once the markers of all writes of id that were committed before the call are stored.
+func (c *Catalog) PublishPendingWrites(ctx context.Context, id string) error {
+	return c.runConfirmed(ctx, id, func(context.Context) error { return nil })
+}
+
+// PublishAbandonedWrites publishes those pending writes of a shard that are among previousKeys, and returns the argument of the next call.
+func (c *Catalog) PublishAbandonedWrites(ctx context.Context, shardIndex int, previousKeys map[string]bool) (map[string]bool, error) {
+	keys, isAbandoned := map[string]bool{}, map[string]bool{}
+	err := c.shards[shardIndex].scan(ctx, pendingPrefix, func(entry *mvccpb.KeyValue) error {
+		if keys[string(entry.Key)] = true; previousKeys[string(entry.Key)] {
+			isAbandoned[parsePendingID(entry.Key)] = true
+		}
+		return nil
+	})
+	var publications errgroup.Group
+	publications.SetLimit(maxConcurrentPublications)
+	for id := range isAbandoned {
+		publications.Go(func() error { return SkipDecodeError(ctx, c.PublishPendingWrites(ctx, id)) })
+	}
+	return keys, cmp.Or(err, publications.Wait())
+}
+
+// ListPendingVideos returns the IDs of a shard that have a pending write.
+func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[string]bool, error) {
+	results, err := c.shards[shardIndex].read(ctx, clientv3.OpGet(pendingPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	isPending := map[string]bool{}
+	for _, entry := range slices.Concat(results...) {
+		isPending[parsePendingID(entry.Key)] = true
+	}
+	return isPending, err
+}
+
+// publishWrites publishes the pending writes of id. It must run within runConfirmed.
+func (s *shard) publishWrites(ctx context.Context, id string) error {
+	return s.forEachPendingVideo(ctx, []keyRange{getPendingRange(id)}, s.publishEntries)
+}
+
+// forEachPendingVideo calls publish with the entries of each video in ranges, in commit order. It
+// returns errHistoryChanged unless the shard has the history of ctx, in which an absent key proves a publication.
+func (s *shard) forEachPendingVideo(ctx context.Context, ranges []keyRange, publish func(context.Context, []*mvccpb.KeyValue) error) error {
+	stored, err := s.readSnapshot(ctx, append(listRangeReads(ranges), clientv3.OpGet(historyKey))...)
+	if err != nil {
+		return err
+	} else if string(stored[historyKey].GetValue()) != getHistory(ctx).id {
+		return errHistoryChanged
+	}
+	delete(stored, historyKey)
+	byID := map[string][]*mvccpb.KeyValue{}
+	for _, entry := range slices.SortedFunc(maps.Values(stored), func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }) {
+		id := parsePendingID(entry.Key)
+		byID[id] = append(byID[id], entry)
+	}
+	publications, ctx := errgroup.WithContext(ctx)
+	publications.SetLimit(maxConcurrentPublications)
+	for _, entries := range byID {
+		publications.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return s.members.newUnavailableError(err)
+			}
+			return publish(ctx, entries)
+		})
+	}
+	return publications.Wait()
+}
+
+// publishEntries publishes writes of one video in commit order, so that no rebuild finds one without its predecessors.
+func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) error {
+	if s.catalog.markerWriter == nil {
+		return fmt.Errorf("%w (video %q; this process sends no markers)", ErrTooFewMarkers, parsePendingID(entries[0].Key))
+	}
+	for chunk := range slices.Chunk(entries, entriesPerBatch) {
+		batches, err := mergeBatches(chunk)
+		for index := 0; index < len(batches) && err == nil; index++ {
+			err = s.catalog.writeCommitMarkers(ctx, batches[index])
+		}
+		if err != nil { // The nodes reject the markers of an earlier incarnation.
+			return cmp.Or(s.checkHistory(ctx, getHistory(ctx)), err)
+		}
+		// update requires the history of ctx, so no rebuild has begun before the markers were stored.
+		deletion := &change{}
+		for _, entry := range chunk {
+			deletion.operations = append(deletion.operations, clientv3.OpDelete(string(entry.Key)))
+		}
+		if err := s.update(WithAttempt(ctx, nil), func(context.Context) (*change, error) { return deletion, nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeBatches joins the consecutive batches that only the witnesses receive, such as those of a large purge.
+func mergeBatches(entries []*mvccpb.KeyValue) (batches []MarkerBatch, err error) {
+	for _, entry := range entries {
+		var batch MarkerBatch
+		if err := decodeValue(entry, &batch); err != nil {
+			return nil, err
+		}
+		if last := len(batches) - 1; last >= 0 && len(batches[last].Homes)+len(batch.Homes) == 0 {
+			batches[last].Markers = append(batches[last].Markers, batch.Markers...)
+		} else {
+			batches = append(batches, batch)
+		}
+	}
+	return batches, nil
+}
+
+// writeCommitMarkers is writeMarkers for a batch that may rely on the homes alone.
+func (c *Catalog) writeCommitMarkers(ctx context.Context, batch MarkerBatch) error {
+	hasHomeQuorum := true
+	if batch.OmitsWitnesses {
+		batch.HasHomeQuorum = &hasHomeQuorum
+	}
+	if err := c.writeMarkers(ctx, batch); err != nil || hasHomeQuorum {
+		return err
+	}
+	return c.rewriteVersionMarkers(ctx, video.Reference{ID: batch.VideoID, Version: batch.Markers[0].Key.Version}, true)
+}
