@@ -34,13 +34,12 @@ var (
 type Catalog struct {
 	shards         []*shard
 	scanSlots      *semaphore.Weighted // for scanSnapshot
-	isExternal     bool
-	confirmsShards bool // see confirmShard
+	confirmsShards bool                // see confirmShard
 	markerWriter   MarkerWriter
 	formatLevel    atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	rosterLimit    atomic.Uint32
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
-	// credentials and memberClient are nil after Connect, and for an external etcd.
+	// credentials and memberClient are nil after Connect.
 	credentials  *credentials.Credentials
 	memberClient *http.Client
 }
@@ -54,9 +53,7 @@ func Open(cluster *credentials.Credentials) (*Catalog, error) {
 	catalog, err := Connect(endpoints)
 	if err == nil {
 		catalog.confirmsShards = true
-		if !endpoints.IsExternal {
-			catalog.credentials, catalog.memberClient = cluster, control.NewHTTPClient(cluster.NewTLSConfig())
-		}
+		catalog.credentials, catalog.memberClient = cluster, control.NewHTTPClient(cluster.NewTLSConfig())
 	}
 	return catalog, err
 }
@@ -66,7 +63,7 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 	if len(endpoints.Shards) == 0 {
 		return nil, errors.New("open catalog: 0 shards are configured, expected at least 1")
 	}
-	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans), isExternal: endpoints.IsExternal}
+	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans)}
 	options := append([]grpc.DialOption{withShardCountHeader(len(endpoints.Shards))}, endpoints.DialOptions...)
 	for index, addresses := range endpoints.Shards {
 		shard, err := newShard(index, addresses, endpoints.TLS, options...)

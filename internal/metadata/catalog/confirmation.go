@@ -46,9 +46,8 @@ func (c *Catalog) ConfirmExpiry(ctx context.Context, shardIndex int, replaced *v
 	}})
 }
 
-// confirmEvidence accepts half of an even count: the endpoints of an external etcd need not be all members.
 func (m *memberSet) confirmEvidence(ctx context.Context, entries ...evidence) error {
-	requiredCount := (len(m.connections) + 1) / 2
+	requiredCount := len(m.connections)/2 + 1
 	if requiredCount == 1 {
 		return nil
 	}
