@@ -20,6 +20,8 @@ type Problem struct {
 	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
 	// DigestMismatch is set in the 422 for an upload whose bytes do not have the declared digest.
 	DigestMismatch bool `json:"digest_mismatch,omitempty"`
+	// Unmatched, in the 422 for a hide, has the patterns that match no file.
+	Unmatched []string `json:"unmatched,omitempty"`
 }
 
 // NewProblem returns the problem with the given HTTP status code and formatted detail.

@@ -34,6 +34,9 @@ type PublicFiles struct {
 	Revision string `json:"revision,omitempty"`
 	// MayBeInherited means that a track edit may have copied the patterns, so files may have been hidden even at InitialRevision.
 	MayBeInherited bool `json:"may_be_inherited,omitempty"`
+	// HidesAreListed means that no upload can publish a file that was hidden in Version. It is false
+	// if v0.7.0, or a cluster in its upgrade, may have recorded a hide in the patterns alone.
+	HidesAreListed bool `json:"hides_are_listed,omitempty"`
 	// HasPredecessor means that Version is not known to be the video's first.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
 }
@@ -43,6 +46,8 @@ type UnreferencedFile struct {
 	Path   string `json:"path"`
 	Size   int64  `json:"size"`
 	Public bool   `json:"public"`
+	// Denied means that the video's list of hidden files selects Path, so that no upload publishes it.
+	Denied bool `json:"denied,omitempty"`
 }
 
 // HiddenFiles lists the files that a request has hidden in at least one version.

@@ -146,9 +146,27 @@ func selectFiles(files []api.UnreferencedFile, patterns []string) ([]api.Unrefer
 	return selection, nil
 }
 
-// mayHaveHides reports whether a file that is not public may have been hidden, rather than never selected.
+// mayHaveHides reports whether a file that is neither public nor denied may have been hidden, rather than never selected.
 func mayHaveHides(files *api.PublicFiles) bool {
-	return files.Revision != api.InitialRevision || files.MayBeInherited
+	return !files.HidesAreListed && (files.Revision != api.InitialRevision || files.MayBeInherited)
+}
+
+// checkEarlierHides returns a reason not to replace video id, if patterns could publish a file whose hide is not on its deny list.
+func checkEarlierHides(ctx context.Context, connection *client.Client, id string, patterns []string) (reason string, _ error) {
+	selected, err := video.ParsePublicFiles(addLiteralPatterns(patterns))
+	if err != nil || len(patterns) == 0 {
+		return "", err
+	}
+	files, err := connection.GetPublicFiles(ctx, id)
+	if err != nil || !mayHaveHides(files) {
+		return "", err
+	}
+	for _, file := range files.Unreferenced {
+		if !file.Public && !file.Denied && selected.Contains(file.Path) {
+			return fmt.Sprintf("--public selects %q, which may have been hidden in video %q before the upgrade; run 'vodstore files hide' or 'vodstore files publish' for it", file.Path, id), nil
+		}
+	}
+	return "", nil
 }
 
 // publishAfterSkip adds the patterns of a skipped upload to stored, unless that could undo a hide.

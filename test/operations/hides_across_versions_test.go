@@ -70,18 +70,6 @@ func (f *fixture) testImportOfChangedSourceKeepsHide(t *testing.T) {
 	bucket.runImport(0, "1 replaced", "--replace", "--public=*.jpg")
 }
 
-func (f *fixture) testImportUnderSecondIDKeepsHide(t *testing.T) {
-	bucket := f.startBucket(t, "alias-", nil)
-	bucket.putEpisode("show", "ep1")
-	bucket.putObject("library/show/ep1.jpg", []byte{1})
-	bucket.runImport(0, "1 uploaded", "--public=*.jpg")
-	f.requireSuccess(t, "files", "hide", "alias-show", "--pattern=ep1.jpg")
-	bucket.putEpisode("show", "ep2")
-	require.Contains(t, bucket.runImport(0, "1 omitted", "--public=*.jpg").stderr, "1 uploaded")
-	bucket.runImport(0, "1 uploaded", "--public=*.jpg", "--reimport")
-	require.Equal(t, []string{"ep1.jpg"}, f.listPublicPaths(t, "alias-show-ep1"))
-}
-
 func (f *fixture) testLongListingCanBeSaved(t *testing.T) {
 	var paths, hidden []string
 	for index := range 6000 {

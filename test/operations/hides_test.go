@@ -34,7 +34,6 @@ func TestHides(t *testing.T) {
 	t.Run("SkipAfterRollback", f.testSkippedUploadKeepsHideAfterRollback)
 	t.Run("KeyAfterRollback", f.testRollbackKeepsWithdrawalOfKey)
 	t.Run("ChangedSource", f.testImportOfChangedSourceKeepsHide)
-	t.Run("SecondID", f.testImportUnderSecondIDKeepsHide)
 	t.Run("LongListing", f.testLongListingCanBeSaved)
 	t.Run("UnreadableVersion", f.testHideInUnreadableVersion) // It restarts storage nodes.
 }

@@ -35,6 +35,7 @@ type PublicFiles struct {
 	wildcards []string
 	digests   string       // see BuildDigestPatterns
 	excluded  *PublicFiles // nil without exclusions
+	denied    *DenyMatcher
 }
 
 // ParsePublicFiles validates patterns.
@@ -84,19 +85,42 @@ func ParseLongPublicFiles(patterns []string) (*PublicFiles, error) {
 
 // parsePatterns does not limit the size of the list.
 func parsePatterns(patterns []string) (*PublicFiles, error) {
-	files := &PublicFiles{literals: map[string]bool{}}
 	for _, pattern := range patterns {
 		trimmed := strings.TrimSuffix(pattern, "/")
 		if _, err := path.Match(trimmed, ""); err != nil || !fs.ValidPath(trimmed) || trimmed == "." || len(pattern) > maxPatternLength {
 			return nil, fmt.Errorf("invalid public file pattern %.200q: expected a relative path of at most %d bytes, such as poster.jpg, thumbnails or *.vtt", pattern, maxPatternLength)
 		}
-		if hasWildcard(trimmed) {
-			files.wildcards = append(files.wildcards, trimmed)
+	}
+	return newPatternSet(patterns), nil
+}
+
+// newPatternSet takes valid patterns.
+func newPatternSet(patterns []string) *PublicFiles {
+	files := &PublicFiles{literals: map[string]bool{}}
+	for _, pattern := range patterns {
+		if pattern = strings.TrimSuffix(pattern, "/"); hasWildcard(pattern) {
+			files.wildcards = append(files.wildcards, pattern)
 		} else {
-			files.literals[escapePattern.ReplaceAllString(trimmed, "$1")] = true
+			files.literals[unescapePattern(pattern)] = true
 		}
 	}
-	return files, nil
+	return files
+}
+
+func unescapePattern(pattern string) string {
+	if !strings.Contains(pattern, `\`) {
+		return pattern
+	}
+	return escapePattern.ReplaceAllString(pattern, "$1")
+}
+
+// ParseServedFiles returns the files that viewers may fetch: those of a version's stored patterns, except those of denyList.
+func ParseServedFiles(patterns []string, denyList *DenyList) (*PublicFiles, error) {
+	files, err := ParseStoredPublicFiles(patterns)
+	if err == nil && len(patterns) > 0 {
+		files.denied = denyList.NewMatcher()
+	}
+	return files, err
 }
 
 // ParseStoredPublicFiles is ParsePublicFiles for the patterns of a version, which may be a result of ExcludePatterns.
@@ -140,9 +164,13 @@ func ExcludePatterns(stored, hidden []string) []string {
 }
 
 // CountWildcardExclusions returns the number of exclusions in stored patterns that have wildcards.
-func CountWildcardExclusions(stored []string) (count int) {
+func CountWildcardExclusions(stored []string) int {
 	_, excluded := splitExclusions(stored)
-	for _, pattern := range excluded {
+	return countWildcards(excluded)
+}
+
+func countWildcards(patterns []string) (count int) {
+	for _, pattern := range patterns {
 		if hasWildcard(pattern) {
 			count++
 		}
@@ -160,7 +188,7 @@ func RestrictPatterns(stored []string, allowed *PublicFiles) []string {
 		pattern = strings.TrimSuffix(pattern, "/")
 		if strings.HasPrefix(pattern, digestPrefix) || !allowed.coversPattern(pattern) {
 			return true
-		} else if hasWildcard(pattern) || allowed.HasLiteral(escapePattern.ReplaceAllString(pattern, "$1")) {
+		} else if hasWildcard(pattern) || allowed.HasLiteral(unescapePattern(pattern)) {
 			return false
 		}
 		unlistedPaths = append(unlistedPaths, pattern)
@@ -189,11 +217,11 @@ func (f *PublicFiles) coversPattern(pattern string) bool {
 	for pattern = leadingClassPattern.ReplaceAllString(pattern, "$1"); hasWildcard(pattern); {
 		pattern = path.Dir(pattern)
 	}
-	return f.Contains(escapePattern.ReplaceAllString(pattern, "$1"))
+	return f.Contains(unescapePattern(pattern))
 }
 
 func hasWildcard(pattern string) bool {
-	return strings.ContainsAny(escapePattern.ReplaceAllString(pattern, ""), "*?[")
+	return strings.ContainsAny(pattern, "*?[") && strings.ContainsAny(escapePattern.ReplaceAllString(pattern, ""), "*?[")
 }
 
 // TruncatePatterns returns the shortest patterns that fit the size limits of a list.
@@ -226,18 +254,20 @@ func (f *PublicFiles) CountPatterns() int {
 
 // Contains reports whether a pattern selects filePath, which is relative to the root of the package.
 func (f *PublicFiles) Contains(filePath string) bool {
-	if f.excluded != nil && f.excluded.Contains(filePath) {
+	if f.excluded != nil && f.excluded.Contains(filePath) || f.denied.Hides(filePath) {
 		return false
 	} else if f.hasDigest(filePath) {
 		return true
 	}
 	for ; filePath != "." && filePath != "/"; filePath = path.Dir(filePath) {
-		if f.literals[filePath] || slices.ContainsFunc(f.wildcards, func(pattern string) bool {
-			isMatch, _ := path.Match(pattern, filePath) // ParsePublicFiles has checked the syntax.
-			return isMatch
-		}) {
+		if f.literals[filePath] || slices.ContainsFunc(f.wildcards, func(pattern string) bool { return matchesWildcard(pattern, filePath) }) {
 			return true
 		}
 	}
 	return false
+}
+
+func matchesWildcard(pattern, name string) bool {
+	isMatch, _ := path.Match(pattern, name) // ParsePublicFiles has checked the syntax.
+	return isMatch
 }

@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/maypok86/otter/v2"
@@ -75,11 +76,11 @@ func (a *fileAccess) isServed(ctx context.Context, version *versions.Version, fi
 
 // loadPublicFiles reads the catalog every time, so that a change applies on every gateway at once.
 func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
-	patterns, err := a.catalog.GetPublicPatterns(ctx, reference)
-	if err != nil {
-		return nil, err
+	public, err := a.catalog.GetServedFiles(ctx, reference)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return &video.PublicFiles{}, nil
 	}
-	return video.ParseStoredPublicFiles(patterns)
+	return public, err
 }
 
 func (a *fileAccess) loadUnreferenced(ctx context.Context, version *versions.Version) (map[string]bool, error) {

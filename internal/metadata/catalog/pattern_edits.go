@@ -55,8 +55,7 @@ func (c *Catalog) GetCurrentPatterns(ctx context.Context, id string) (*video.Pla
 		return nil, nil, err
 	}
 	for {
-		keys := listPatternKeys(expected.Reference())
-		current, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(keys[0]), clientv3.OpGet(keys[1]))
+		current, results, err := c.readCurrentVersion(ctx, id, listPatternReads(expected.Reference())...)
 		if err != nil {
 			return nil, nil, err
 		} else if current.Version == expected.Version {

@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	patternOrderSuffix = "/order"
 	// maxShortPatternBytes bounds the patterns in a marker that a storage node of v0.5.0 can list.
 	maxShortPatternBytes = 4 << 10
-	// wildcardExclusionFormatLevel is that from which gateways read more than video.MaxWildcardPatternCount exclusions with wildcards.
-	wildcardExclusionFormatLevel = cluster.PathDigestFormatLevel
 )
 
 // patternOrder is the rest of the marker of a version's last change of patterns.
@@ -34,6 +31,14 @@ type storedPatterns struct {
 	patterns []string
 	order    patternOrder
 	revision int64
+	// denyList is that of the video, at the same revision. It is the zero value if denyListRevision is 0.
+	denyList         video.DenyList
+	denyListRevision int64
+}
+
+// areUnchanged returns the conditions that neither the patterns of reference nor the deny list have changed.
+func (s *storedPatterns) areUnchanged(reference video.Reference) []clientv3.Cmp {
+	return []clientv3.Cmp{hasRevision(formatVersionKey(publicPrefix, reference), s.revision), hasRevision(formatDenyListKey(reference.ID), s.denyListRevision)}
 }
 
 func (s *storedPatterns) getRevision() int64 {
@@ -86,26 +91,45 @@ func listPatternKeys(reference video.Reference) []string {
 	return []string{key, key + patternOrderSuffix}
 }
 
-func (s *shard) readPatterns(ctx context.Context, reference video.Reference) (storedPatterns, error) {
+func listPatternReads(reference video.Reference) []clientv3.Op {
 	keys := listPatternKeys(reference)
-	results, err := s.readComplete(ctx, clientv3.OpGet(keys[0]), clientv3.OpGet(keys[1]))
+	return []clientv3.Op{clientv3.OpGet(keys[0]), clientv3.OpGet(keys[1]), clientv3.OpGet(formatDenyListKey(reference.ID))}
+}
+
+func (s *shard) readPatterns(ctx context.Context, reference video.Reference) (storedPatterns, error) {
+	results, err := s.readComplete(ctx, listPatternReads(reference)...)
 	if err != nil {
 		return storedPatterns{}, err
 	}
 	return decodePatterns(results)
 }
 
-// decodePatterns decodes the values of listPatternKeys.
+// decodePatterns decodes the values of listPatternKeys or listPatternReads.
 func decodePatterns(results [][]*mvccpb.KeyValue) (stored storedPatterns, err error) {
 	_, orderErr := decodeOptionalValue(results[1], &stored.order)
 	stored.revision, err = decodeOptionalValue(results[0], &stored.patterns)
+	if err == nil && len(results) > 2 {
+		stored.denyListRevision, err = decodeOptionalValue(results[2], &stored.denyList)
+	}
 	return stored, errors.Join(err, orderErr)
 }
 
-// GetPublicPatterns returns the patterns of a version's video.PublicFiles.
+// GetPublicPatterns returns the stored patterns of a version, which its video's deny list overrides.
 func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Reference) ([]string, error) {
 	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
 	return stored.patterns, err
+}
+
+// GetServedFiles returns the public files of a version that are not hidden, or ErrVersionNotFound.
+func (c *Catalog) GetServedFiles(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
+	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
+	if err == nil && stored.revision == 0 {
+		_, err = c.GetVersion(ctx, reference)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return video.ParseServedFiles(stored.patterns, &stored.denyList)
 }
 
 // GetPatternsOfExistingVersion is GetPublicPatterns, but returns ErrVersionNotFound for a removed version.
@@ -117,13 +141,8 @@ func (c *Catalog) GetPatternsOfExistingVersion(ctx context.Context, reference vi
 	return stored.patterns, err
 }
 
-// clearUnsupportedPatterns returns patterns, or an empty list, which hides all files, if a registered node cannot parse them.
-func (c *Catalog) clearUnsupportedPatterns(patterns []string) []string {
-	if c.formatLevel.Load() < wildcardExclusionFormatLevel && video.CountWildcardExclusions(patterns) > video.MaxWildcardPatternCount {
-		return []string{}
-	}
-	return patterns
-}
+// clearUnsupportedPatterns returns patterns.
+func (c *Catalog) clearUnsupportedPatterns(patterns []string) []string { return patterns }
 
 // replacePatterns updates stored, and returns the change that writes it. conditions must cover the record.
 func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, needsNotice bool, conditions ...clientv3.Cmp) *change {
@@ -131,7 +150,7 @@ func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, 
 	if needsNotice && len(stored.patterns) > 0 { // Otherwise no cache can hold a file that is hidden now.
 		stored.order.Notice = NewMarkerNotice(EventFilesChanged, record, stored.order.Order)
 	}
-	stored.patterns = c.clearUnsupportedPatterns(patterns)
+	stored.patterns = patterns
 	return c.addPurgeNotice(&change{
 		conditions: append(conditions, hasRevision(formatVersionKey(publicPrefix, record.Reference()), stored.revision)),
 		operations: putPublicPatterns(record.Reference(), stored.patterns, stored.order),

@@ -29,6 +29,7 @@ type VideoState struct {
 	// RemovalOrders has the versions that were deleted, purged or expired within DeletionRetention.
 	RemovalOrders map[video.Version]uint64
 	Takedown      *Takedown
+	DenyList      *video.DenyList // may be nil
 
 	deletionRevision int64
 	removalRevisions map[video.Version]int64
@@ -116,7 +117,9 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 	}
 	for _, entry := range patterns {
 		reference, entryErr := parseVersionKey(entry.Key)
-		if version := byVersion[reference.Version]; version != nil && bytes.HasSuffix(entry.Key, []byte(patternOrderSuffix)) {
+		if version := byVersion[reference.Version]; string(entry.Key) == formatDenyListKey(id) {
+			entryErr = decodeValue(entry, &state.DenyList)
+		} else if version != nil && bytes.HasSuffix(entry.Key, []byte(patternOrderSuffix)) {
 			var order patternOrder
 			entryErr = decodeValue(entry, &order)
 			version.PatternOrder = order.Order

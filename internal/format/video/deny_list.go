@@ -1,0 +1,266 @@
+package video
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	// maxDeniedWildcardCount bounds the cost of matching one path against a DenyList.
+	maxDeniedWildcardCount = 1000
+	maxDenyEntryCount      = 20_000
+	// maxExactExceptionCount is the number of files beyond which an entry gets the patterns of a publish instead of their paths.
+	maxExactExceptionCount = 100
+)
+
+// ErrDenyListFull means that a change would exceed the limits of a DenyList.
+var ErrDenyListFull = errors.New("the list of hidden files is full")
+
+// DenyList has the hidden files of a video ID. It overrides the patterns of every version, and outlasts
+// uploads and deletes (journal/deny-list.md). The methods never modify the array of Entries.
+type DenyList struct {
+	// Incarnation and Sequence order the states of one list.
+	Incarnation uint64      `cbor:"1,keyasint,omitempty"`
+	Sequence    int64       `cbor:"2,keyasint,omitempty"`
+	Entries     []DenyEntry `cbor:"3,keyasint,omitempty"` // sorted by Pattern
+	// IsIncomplete means that some hides may be recorded only in the patterns of versions, as by v0.7.0.
+	IsIncomplete bool `cbor:"4,keyasint,omitempty"`
+}
+
+// DenyEntry hides the files of Pattern, except those of Exceptions. All patterns are in Unicode NFC.
+type DenyEntry struct {
+	_          struct{} `cbor:",toarray"`
+	Pattern    string
+	Exceptions []string
+	// IsUnverified means that Pattern was not compared with the files of all versions, so it may be misspelled.
+	IsUnverified bool
+}
+
+// SelectLaterDenyList merges two states of one list, either of which may be nil.
+func SelectLaterDenyList(x, y *DenyList) *DenyList {
+	if x == nil || y != nil && cmp.Or(cmp.Compare(y.Incarnation, x.Incarnation), cmp.Compare(y.Sequence, x.Sequence)) > 0 {
+		return y
+	}
+	return x
+}
+
+// CountBytes returns the size of the list's patterns.
+func (l *DenyList) CountBytes() (byteCount int) {
+	for _, entry := range l.Entries {
+		byteCount += len(entry.Pattern) + 1
+		for _, exception := range entry.Exceptions {
+			byteCount += len(exception) + 1
+		}
+	}
+	return byteCount
+}
+
+// HasSameContent disregards the order of the two states.
+func (l *DenyList) HasSameContent(other *DenyList) bool {
+	return l.IsIncomplete == other.IsIncomplete && slices.EqualFunc(l.Entries, other.Entries, func(x, y DenyEntry) bool {
+		return x.Pattern == y.Pattern && x.IsUnverified == y.IsUnverified && slices.Equal(x.Exceptions, y.Exceptions)
+	})
+}
+
+// setEntries returns ErrDenyListFull, and changes nothing, if entries exceed the limits.
+func (l *DenyList) setEntries(entries []DenyEntry) error {
+	wildcardCount := 0
+	for _, entry := range entries {
+		wildcardCount += countWildcards(entry.Exceptions) + countWildcards([]string{entry.Pattern})
+	}
+	if byteCount := (&DenyList{Entries: entries}).CountBytes(); byteCount > maxPublicPatternBytes || wildcardCount > maxDeniedWildcardCount || len(entries) > maxDenyEntryCount {
+		return fmt.Errorf("%w: it would have %d entries, %d bytes and %d wildcard patterns, expected at most %d, %d and %d: name a directory or *, which replaces the entries below it",
+			ErrDenyListFull, len(entries), byteCount, wildcardCount, maxDenyEntryCount, maxPublicPatternBytes, maxDeniedWildcardCount)
+	}
+	l.Entries = entries
+	return nil
+}
+
+// Hide adds valid patterns, which replace the entries that they cover. It may return ErrDenyListFull.
+func (l *DenyList) Hide(patterns []string, isUnverified bool) error {
+	patterns = normalizePatterns(patterns)
+	added, existing, verified := newPatternSet(patterns), l.newCoveringSet(true), l.newCoveringSet(false)
+	if !isUnverified {
+		existing = verified
+	}
+	var entries []DenyEntry
+	for _, pattern := range patterns {
+		if !existing.coversPattern(pattern) {
+			entries = append(entries, DenyEntry{Pattern: pattern, IsUnverified: isUnverified})
+		}
+	}
+	for _, entry := range l.Entries {
+		_, isAdded := slices.BinarySearch(patterns, entry.Pattern)
+		if !added.coversPattern(entry.Pattern) || isAdded && len(entry.Exceptions) == 0 && existing.coversPattern(entry.Pattern) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(x, y DenyEntry) int { return strings.Compare(x.Pattern, y.Pattern) })
+	return l.setEntries(entries)
+}
+
+// newCoveringSet returns the patterns of the entries without exceptions.
+func (l *DenyList) newCoveringSet(includesUnverified bool) *PublicFiles {
+	var patterns []string
+	for _, entry := range l.Entries {
+		if len(entry.Exceptions) == 0 && (includesUnverified || !entry.IsUnverified) {
+			patterns = append(patterns, entry.Pattern)
+		}
+	}
+	return newPatternSet(patterns)
+}
+
+// ListUnknownPatterns returns those of patterns that no earlier hide has verified or covers.
+func (l *DenyList) ListUnknownPatterns(patterns []string) []string {
+	verified := l.newCoveringSet(false)
+	return slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
+		pattern = normalizePattern(pattern)
+		index, found := slices.BinarySearchFunc(l.Entries, pattern, func(entry DenyEntry, target string) int { return strings.Compare(entry.Pattern, target) })
+		return found && !l.Entries[index].IsUnverified || verified.coversPattern(pattern)
+	})
+}
+
+// Publish ends the hides of filePaths, which the valid patterns select. An entry that hides one of them is removed if
+// patterns cover it, and otherwise gets exceptions. If removesNamedEntries is set, an entry that equals a pattern is removed too.
+// It returns the patterns of the changed entries, or ErrDenyListFull.
+func (l *DenyList) Publish(patterns, filePaths []string, removesNamedEntries bool) (changed []string, err error) {
+	patterns = normalizePatterns(patterns)
+	published, matcher, pathsByEntry := newPatternSet(patterns), l.NewMatcher(), map[int][]string{}
+	for _, filePath := range filePaths {
+		for index := range matcher.FindEntries(filePath) {
+			pathsByEntry[index] = append(pathsByEntry[index], escapeLiteral(filePath))
+		}
+	}
+	var entries []DenyEntry
+	for index, entry := range l.Entries {
+		_, isNamed := slices.BinarySearch(patterns, entry.Pattern)
+		exceptions := normalizePatterns(pathsByEntry[index])
+		if len(exceptions) == 0 && (!isNamed || !removesNamedEntries) {
+			entries = append(entries, entry)
+			continue
+		}
+		if changed = append(changed, entry.Pattern); published.coversPattern(entry.Pattern) || slices.Contains(exceptions, entry.Pattern) {
+			continue
+		} else if len(exceptions) > len(patterns)+maxExactExceptionCount {
+			exceptions = patterns
+		}
+		entry.Exceptions = normalizePatterns(slices.Concat(entry.Exceptions, exceptions))
+		entries = append(entries, entry)
+	}
+	return changed, l.setEntries(entries)
+}
+
+var escapeLiteral = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`).Replace
+
+func normalizePattern(pattern string) string {
+	return norm.NFC.String(strings.TrimSuffix(pattern, "/"))
+}
+
+// normalizePatterns returns a sorted list without repetitions.
+func normalizePatterns(patterns []string) []string {
+	normalized := make([]string, len(patterns))
+	for index, pattern := range patterns {
+		normalized[index] = normalizePattern(pattern)
+	}
+	slices.Sort(normalized)
+	return slices.Compact(normalized)
+}
+
+// AddNormalForms returns patterns in both Unicode normalization forms too, for a matcher that compares bytes.
+// It does not decompose a character class: in NFD, [ä] also selects a.
+func AddNormalForms(patterns []string) []string {
+	result := slices.Clone(patterns)
+	for _, pattern := range patterns {
+		if result = append(result, norm.NFC.String(pattern)); !strings.Contains(escapePattern.ReplaceAllString(pattern, ""), "[") {
+			result = append(result, norm.NFD.String(pattern))
+		}
+	}
+	slices.Sort(result)
+	return slices.DeleteFunc(slices.Compact(result), func(pattern string) bool { return len(pattern) > maxPatternLength })
+}
+
+// DenyMatcher matches paths, in any Unicode normalization form, against the entries of a DenyList. Nil matches none.
+type DenyMatcher struct {
+	literals   map[string][]int // indexes of entries
+	wildcards  []indexedPattern
+	exceptions map[int]*PublicFiles
+}
+
+type indexedPattern struct {
+	pattern string
+	index   int
+	// prefix is the text before the first special character. path.Match is slow to reject a name.
+	prefix string
+}
+
+// NewMatcher returns nil for an empty list.
+func (l *DenyList) NewMatcher() *DenyMatcher {
+	if len(l.Entries) == 0 {
+		return nil
+	}
+	matcher := &DenyMatcher{literals: map[string][]int{}, exceptions: map[int]*PublicFiles{}}
+	for index, entry := range l.Entries {
+		if hasWildcard(entry.Pattern) {
+			matcher.wildcards = append(matcher.wildcards, indexedPattern{entry.Pattern, index, entry.Pattern[:strings.IndexAny(entry.Pattern, `*?[\`)]})
+		} else {
+			name := unescapePattern(entry.Pattern)
+			matcher.literals[name] = append(matcher.literals[name], index)
+		}
+		if len(entry.Exceptions) > 0 {
+			matcher.exceptions[index] = newPatternSet(entry.Exceptions)
+		}
+	}
+	return matcher
+}
+
+// NewPatternMatcher returns the matcher of a list whose entry i has the valid patterns[i].
+func NewPatternMatcher(patterns []string) *DenyMatcher {
+	var list DenyList
+	for _, pattern := range patterns {
+		list.Entries = append(list.Entries, DenyEntry{Pattern: normalizePattern(pattern)})
+	}
+	return list.NewMatcher()
+}
+
+// FindEntries yields the indexes of the entries that hide filePath, possibly repeatedly.
+func (m *DenyMatcher) FindEntries(filePath string) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if m == nil {
+			return
+		}
+		forms := slices.Compact([]string{norm.NFC.String(filePath), filePath})
+		yieldEntry := func(index int) bool {
+			exceptions := m.exceptions[index]
+			return exceptions != nil && slices.ContainsFunc(forms, exceptions.Contains) || yield(index)
+		}
+		for _, name := range forms {
+			for ; name != "." && name != "/"; name = path.Dir(name) {
+				for _, index := range m.literals[name] {
+					if !yieldEntry(index) {
+						return
+					}
+				}
+				for _, wildcard := range m.wildcards {
+					if strings.HasPrefix(name, wildcard.prefix) && matchesWildcard(wildcard.pattern, name) && !yieldEntry(wildcard.index) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Hides reports whether an entry hides filePath.
+func (m *DenyMatcher) Hides(filePath string) bool {
+	for range m.FindEntries(filePath) {
+		return true
+	}
+	return false
+}
