@@ -73,22 +73,19 @@ func (a *Archive) addFile(name, path string) error {
 	return a.view.AddFile(name, filePath(path), info.Size())
 }
 
-// CheckUnchanged fails if a file has been written since the archive was opened. It reports a new size before a new time.
+// CheckUnchanged fails if a file has been written since the archive was opened.
 func (a *Archive) CheckUnchanged() error {
-	var change error
 	for path, original := range a.infoByPath {
 		current, err := os.Stat(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // A read reports that, and the bytes that were read before remain valid.
 		} else if err != nil {
 			return err
-		} else if err := filestate.CheckUnchanged(path, original, current); filestate.HasSameSize(err) {
-			change = err
-		} else if err != nil {
+		} else if err := filestate.CheckUnchanged(path, original, current); err != nil {
 			return err
 		}
 	}
-	return change
+	return nil
 }
 
 // Size returns the size of the tar file.

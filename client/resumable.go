@@ -16,7 +16,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/platform/filestate"
 )
 
 const (
@@ -77,19 +76,10 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			return err
 		})
 	})
-	if err != nil && upload.hasNewSize() { // An ingest outlasts its closed connection, and would commit the earlier content.
-		upload.terminateOthers(context.WithoutCancel(ctx), "")
-	}
 	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err
-}
-
-// hasNewSize reports whether the source withholds its last byte because the size of a file has changed.
-func (u *resumableUpload) hasNewSize() bool {
-	_, err := u.source.ReadAt(make([]byte, 1), max(u.size-1, 0))
-	return filestate.HasNewSize(err)
 }
 
 // resume sends what gateway lacks and fetches the record.
@@ -129,9 +119,9 @@ func (u *resumableUpload) terminateOthers(ctx context.Context, storingGateway st
 }
 
 // isConcurrentChunk reports whether another request has advanced the offset or interrupted this one.
-// On HTTP/1.1, a chunk that the client has aborted can still do either. Only v0.5.0 answers the latter with 400.
+// On HTTP/1.1, a chunk that the client has aborted can still do either.
 func isConcurrentChunk(err error) bool {
-	return HasStatus(err, http.StatusConflict) && !IsOutcomeUnknown(err) || HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), "ERR_UPLOAD_INTERRUPTED")
+	return HasStatus(err, http.StatusConflict) && !IsOutcomeUnknown(err)
 }
 
 // waitForOffset repeats HEAD while the gateway stores the upload, which keeps it doing so. The gateway delays each response.
@@ -181,7 +171,7 @@ func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int
 func (u *resumableUpload) encodeMetadata() (pairs []string) {
 	conditions := u.options.Precondition.formatHeader()
 	metadata := map[string]string{
-		"id": u.id, "repr_digest": u.digest, "public": strings.Join(u.options.PublicPatterns, "\n"),
+		"id": u.id, "entry": u.options.EntryPath, "repr_digest": u.digest, "public": strings.Join(u.options.PublicPatterns, "\n"),
 		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"), "if_not_deleted": conditions.Get(api.IfNotDeletedHeader),
 		"source_name": video.SelectSourceName(u.id, u.options.SourceName), "if_public_revision": conditions.Get(api.IfPublicRevisionHeader),
 	}

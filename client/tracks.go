@@ -46,6 +46,8 @@ type TrackOptions struct {
 	// Without Replace, a file of the same name with other content gives status 409.
 	Replace      bool
 	Precondition Precondition
+	// OnProgress is like that of UploadOptions.
+	OnProgress func(sentBytes int64)
 }
 
 // PutTrack is UploadTrack with Replace.
@@ -73,7 +75,7 @@ func (c *Client) UploadTrack(ctx context.Context, id, name string, source io.Rea
 	call.header.Set(api.DigestHeader, api.FormatDigest(sum[:]))
 	ctx = ensureIdempotencyKey(ctx)
 	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-		call.body = io.NewSectionReader(source, 0, size)
+		call.body = io.TeeReader(io.NewSectionReader(source, 0, size), &progressWriter{onProgress: options.OnProgress})
 		return c.sendAndDecode(ctx, gateway, call, &record)
 	})
 	return record, err

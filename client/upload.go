@@ -33,6 +33,8 @@ type UploadOptions struct {
 	// SourceName is the file name or relative path from which the ID was derived. If the ID ends with
 	// its hash, it is stored so that SearchVideos finds its words. Otherwise it is ignored.
 	SourceName string
+	// EntryPath names the playlist or MPD to serve, in an archive that has several titles.
+	EntryPath string
 	// OnProgress receives the number of bytes sent. It decreases when an attempt is repeated.
 	OnProgress func(sentBytes int64)
 }
@@ -159,6 +161,9 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, call request,
 	query := url.Values{"public": options.PublicPatterns}
 	if name := video.SelectSourceName(id, options.SourceName); name != "" {
 		query.Set("source_name", name)
+	}
+	if options.EntryPath != "" {
+		query.Set("entry", options.EntryPath)
 	}
 	if options.SegmentBytes != 0 {
 		query.Set("segment_bytes", strconv.Itoa(options.SegmentBytes))

@@ -35,8 +35,8 @@ func (c *UploadCommand) choosePrecondition(identical *api.Video) client.Precondi
 
 // findIdentical returns the stored video if it has the bytes of input and the upload depends on that.
 func (c *UploadCommand) findIdentical(ctx context.Context, connection *client.Client, id string, input *source) (identical *api.Video, isSkipped bool, err error) {
-	// A record does not tell its segment size, so synthetic videos are always uploaded.
-	canSkip := !c.Force && c.SegmentBytes == 0 && c.IfVersion == nil
+	// A record tells neither its segment size nor its entry.
+	canSkip := !c.Force && c.SegmentBytes == 0 && c.Entry == "" && c.IfVersion == nil
 	if !canSkip && c.mayReplace() {
 		return nil, false, nil
 	}

@@ -11,24 +11,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/discovery"
-	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/platform/digest"
 	"github.com/sovira/vodstore/internal/platform/filestate"
-	"github.com/sovira/vodstore/internal/platform/wait"
 )
-
-const sourcePollInterval = 10 * time.Millisecond
 
 // uploadJob is the file or directory at path or, if there are any, an archive of files.
 type uploadJob struct {
 	id, path   string
 	sourceName string // client.UploadOptions.SourceName
+	entryPath  string // client.UploadOptions.EntryPath
 	files      []client.ArchiveFile
 	err        error // why it cannot be uploaded
 }
@@ -78,48 +74,17 @@ func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Direct
 	return jobs, ctx.Err()
 }
 
-// checkSinglePackage refuses a directory with the playlists of several titles, of which a gateway would serve only one.
+// checkSinglePackage refuses a directory that has several packages and none of its own. A gateway would serve one
+// as HLS and another as DASH, if their durations are equal.
 func (c *UploadCommand) checkSinglePackage(ctx context.Context, directory string) error {
 	jobs, err := c.listJobs(ctx, discovery.Directory(directory), func(string, string) {})
-	if err != nil {
+	if err != nil || slices.ContainsFunc(jobs, func(job uploadJob) bool { return job.path == filepath.Clean(directory) }) {
 		return err
-	} else if index := slices.IndexFunc(jobs, func(job uploadJob) bool { return job.path == filepath.Clean(directory) }); index >= 0 {
-		if len(jobs) == 1 {
-			return nil
-		}
-		return jobs[index].checkEntry()
 	}
 	if jobs = slices.DeleteFunc(jobs, func(job uploadJob) bool { return job.files == nil || job.err != nil }); len(jobs) > 1 {
-		return fmt.Errorf("%s contains %d titles, such as %s and %s: omit the ID to upload each as a video, or pass --force to serve only the first", directory, len(jobs), jobs[0].path, jobs[1].path)
+		return fmt.Errorf("%s contains %d titles, such as %s and %s: omit the ID to upload each as a video, or select one with --entry", directory, len(jobs), jobs[0].path, jobs[1].path)
 	}
 	return nil
-}
-
-// checkEntry fails if a gateway would take the playlist of another title as the entry of the directory j.path.
-func (j uploadJob) checkEntry() error {
-	archive, err := client.OpenArchive(j.path)
-	if err != nil {
-		return err
-	}
-	files, err := hlspackage.ListFiles(archive, archive.Size())
-	if err != nil {
-		return err
-	}
-	entry, err := hlspackage.FindEntry(archive, files)
-	if err != nil {
-		return err
-	}
-	entryPath, hasSameFormat := filepath.Join(j.path, entry.Path), false
-	for _, file := range j.files {
-		if file.Path == entryPath {
-			return nil
-		}
-		hasSameFormat = hasSameFormat || strings.EqualFold(path.Ext(file.Name), path.Ext(entry.Path))
-	}
-	if !hasSameFormat { // A playlist with its own segments may be the HLS form of the title's MPD.
-		return nil
-	}
-	return fmt.Errorf("%s contains several titles, and the video would play %s instead of the directory's own playlist: move that title out, omit the ID to upload each as a video, or pass --force to serve it", j.path, entryPath)
 }
 
 // failCollisions fails all jobs that share an ID, because nothing tells which one is meant.
@@ -146,12 +111,15 @@ type source struct {
 	close, checkUnchanged func() error
 	// stream is set only for standard input, which has content only if it was spooled.
 	stream io.Reader
+	// isSent means that a gateway may have all bytes, and may commit them whatever the client does.
+	isSent atomic.Bool
 }
 
-// ReadAt withholds the last bytes of a source that has changed, so that no gateway commits it.
+// ReadAt withholds the last bytes of a source that has changed, so that no gateway commits it. Once
+// they were sent, a repeated attempt needs them to learn the outcome, and the digest protects the content.
 func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := s.content.ReadAt(buffer, offset)
-	if err != nil || offset+int64(count) >= s.size {
+	if err != nil || offset+int64(count) >= s.size && !s.isSent.Load() {
 		if err := s.checkUnchanged(); err != nil {
 			return 0, err
 		}
@@ -159,57 +127,20 @@ func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// sendUnlessChanged calls send, and fails if the source changes before the response. A new size cancels send,
-// because a gateway commits long after the last byte and abandons the upload of a closed connection.
-// A commit is never undone: another client may have skipped its upload because of it.
-func (s *source) sendUnlessChanged(ctx context.Context, send func(context.Context) (*api.Video, error)) (*api.Video, error) {
-	sendContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	changes := make(chan error, 1)
-	go func() {
-		defer cancel()
-		changes <- s.waitForNewSize(sendContext)
-	}()
-	record, err := send(sendContext)
-	cancel()
-	if change := <-changes; err == nil {
-		return record, s.checkCommitted(ctx, record)
-	} else if change != nil {
-		return record, fmt.Errorf("%w; the upload was aborted, unless the gateway had already committed the earlier content", change)
+// recordProgress takes the number of bytes that the current attempt has sent.
+func (s *source) recordProgress(sentBytes int64) {
+	if sentBytes == s.size {
+		s.isSent.Store(true)
 	}
-	return record, err
 }
 
-// waitForNewSize returns nil when ctx ends.
-func (s *source) waitForNewSize(ctx context.Context) error {
-	for delay := sourcePollInterval; wait.Sleep(ctx, delay); {
-		startedAt := time.Now()
-		if change := s.checkUnchanged(); filestate.HasNewSize(change) {
-			return change
-		}
-		delay = max(sourcePollInterval, 10*time.Since(startedAt)) // An archive may have 100,000 files.
+// warnIfChanged follows the commit of s as a part of video id.
+func (s *source) warnIfChanged(output io.Writer, id string) {
+	if s.checkUnchanged == nil {
+		return
+	} else if change := s.checkUnchanged(); change != nil {
+		fmt.Fprintln(output, EscapeControls(fmt.Sprintf("warning: %s: the %d bytes from before a change were stored: %v", id, s.size, change)))
 	}
-	return nil
-}
-
-// checkCommitted fails if the source no longer has the content of record.
-func (s *source) checkCommitted(ctx context.Context, record *api.Video) error {
-	change := s.checkUnchanged()
-	if filestate.HasSameSize(change) {
-		if sum, err := digest.Compute(ctx, s.content, s.size); err != nil {
-			return fmt.Errorf("%w; video %q was stored, but the comparison with its source has failed: %w", change, record.ID, err)
-		} else if fmt.Sprintf("%x", sum) == record.SHA256 {
-			if change = s.checkUnchanged(); filestate.HasSameSize(change) {
-				return nil
-			}
-		}
-	}
-	if change == nil {
-		return nil
-	} else if record.Replaced == nil {
-		return fmt.Errorf("%w, with --replace, because the new video %q may be incomplete", change, record.ID)
-	}
-	return fmt.Errorf("%w, with --replace, because video %q may be incomplete; 'vodstore rollback %[2]s %[3]s' restores the replaced version", change, record.ID, record.Replaced.Version)
 }
 
 func (j uploadJob) openSource() (*source, error) {
@@ -223,7 +154,7 @@ func newArchiveSource(archive *client.Archive, err error) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }, archive.CheckUnchanged, nil}, nil
+	return &source{content: archive, size: archive.Size(), modifiedAt: archive.ModifiedAt, close: func() error { return nil }, checkUnchanged: archive.CheckUnchanged}, nil
 }
 
 func openSource(path string) (*source, error) {
@@ -237,11 +168,11 @@ func openSource(path string) (*source, error) {
 		return nil, fmt.Errorf("%s is not a regular file; to upload a pipe, pass - and redirect standard input", path)
 	}
 	file, err := os.Open(path)
-	return &source{file, info.Size(), info.ModTime(), file.Close, func() error {
+	return &source{content: file, size: info.Size(), modifiedAt: info.ModTime(), close: file.Close, checkUnchanged: func() error {
 		current, err := file.Stat()
 		if err != nil {
 			return err
 		}
 		return filestate.CheckUnchanged(path, info, current)
-	}, nil}, err
+	}}, err
 }

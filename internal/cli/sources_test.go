@@ -4,17 +4,17 @@ import (
 	"path"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-func TestUploadRefusesEntryOfAnotherTitle(t *testing.T) {
-	const mediaPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+func TestUploadRefusesAmbiguousEntryBeforeItsTransfer(t *testing.T) {
 	for _, test := range []struct {
 		own, other string
 		isRefused  bool
 	}{
 		{"index.m3u8", "trailer/master.m3u8", true},
 		{"master.m3u8", "backup.m3u8", true},
+		{"ep1.m3u8", "ep2.m3u8", true},
 		{"master.m3u8", "master-old.m3u8", false},
 		{"master.m3u8", "trailer/master.m3u8", false},
 		{"manifest.mpd", "apple/master.m3u8", false},
@@ -24,19 +24,27 @@ func TestUploadRefusesEntryOfAnotherTitle(t *testing.T) {
 			directory := path.Dir(entry)
 			switch entry {
 			case "index.m3u8":
-				files[entry], files["0.ts"] = mediaPlaylist, "x"
+				files[entry], files["0.ts"] = oneSegmentPlaylist, "x"
 			case "manifest.mpd":
 				files["0.ts"], files[entry] = "x", `<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="static" mediaPresentationDuration="PT4S"><Period><AdaptationSet mimeType="video/mp2t">
 <Representation id="0" bandwidth="1"><SegmentList duration="4"><SegmentURL media="0.ts"/></SegmentList></Representation></AdaptationSet></Period></MPD>`
 			default:
 				files[entry] = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n" + variant + "/index.m3u8\n"
-				files[path.Join(directory, variant, "index.m3u8")], files[path.Join(directory, variant, "0.ts")] = mediaPlaylist, "x"
+				files[path.Join(directory, variant, "index.m3u8")], files[path.Join(directory, variant, "0.ts")] = oneSegmentPlaylist, "x"
 			}
 		}
-		if err := new(UploadCommand).checkSinglePackage(t.Context(), writeDirectory(t, files)+"/"); test.isRefused {
-			assert.ErrorContains(t, err, test.other, test)
-		} else {
-			assert.NoError(t, err, test)
+		for _, inputPath := range []string{writeDirectory(t, files), writeArchive(t, files)} {
+			body, _, err := captureUpload(t, &UploadCommand{Path: inputPath})
+			if !test.isRefused {
+				require.NoError(t, err, test)
+				continue
+			}
+			require.Empty(t, body, test)
+			for _, expected := range []string{test.own, test.other, "--entry"} {
+				require.ErrorContains(t, err, expected, test)
+			}
+			_, _, err = captureUpload(t, &UploadCommand{Path: inputPath, Entry: test.other})
+			require.NoError(t, err, test)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -106,9 +107,11 @@ func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) e
 	}
 	defer file.close() //nolint:errcheck // The file is only read.
 	name := cmp.Or(c.Name, filepath.Base(c.Path))
-	record, err := file.sendUnlessChanged(ctx, func(ctx context.Context) (*api.Video, error) {
-		return connection.UploadTrack(ctx, c.Target.ID, name, file, file.size, client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace})
-	})
+	options := client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace, OnProgress: file.recordProgress}
+	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.size, options)
+	if err == nil {
+		file.warnIfChanged(os.Stderr, c.Target.ID)
+	}
 	action := "added "
 	if err == nil && record.ReplacedTrack != nil {
 		action = "replaced "

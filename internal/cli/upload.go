@@ -27,6 +27,7 @@ type UploadCommand struct {
 	KeepExtension  bool          `help:"Keep the file name's extension in derived IDs."`
 	Parallel       int           `default:"8" help:"Number of concurrent uploads from a directory."`
 	Parts          bool          `help:"Combine the renditions, audio files and subtitles in the directory in one title."`
+	Entry          string        `placeholder:"PATH" help:"The playlist or MPD to serve, relative to a directory or tar archive that has several titles."`
 	Force          bool          `help:"Upload even if the same bytes are already stored under the ID."`
 	Replace        *bool         `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
 	IfVersion      *string       `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
@@ -53,6 +54,8 @@ func (c *UploadCommand) Validate() error {
 		return errors.New("an upload from standard input needs an ID: vodstore upload ID -")
 	case c.Path != "" && c.Prefix != "":
 		return errors.New("--prefix applies to derived IDs only, but an ID is given")
+	case c.Path == "" && c.Entry != "":
+		return errors.New("--entry selects the playlist of one video, so it needs an ID: vodstore upload ID PATH --entry PLAYLIST")
 	case c.Parallel < 1:
 		return fmt.Errorf("--parallel is %d, expected at least 1", c.Parallel)
 	case c.IfVersion != nil:
@@ -79,7 +82,7 @@ type transferResult struct {
 func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) error {
 	display := startProgress(ctx, !c.JSON)
 	defer display.stop()
-	job := uploadJob{id: c.IDOrPath, path: cmp.Or(c.Path, c.IDOrPath)}
+	job := uploadJob{id: c.IDOrPath, path: cmp.Or(c.Path, c.IDOrPath), entryPath: filepath.ToSlash(c.Entry)}
 	if job.path == "-" {
 		return c.uploadVideo(ctx, connection, display, job)
 	}
@@ -92,6 +95,7 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 		return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.id, job.path)
 	case isTree && c.Path == "":
 		return c.uploadDirectory(ctx, connection, display, discovery.Directory(job.path))
+	case isTree && c.Entry != "":
 	case isTree && !discovery.Directory(job.path).ContainsPlaylist():
 		return fmt.Errorf("%s contains no .m3u8 or .mpd playlist; to upload each file in it as a video, omit the ID, or pass --parts to combine them in one title", job.path)
 	case isTree && !c.Force:
@@ -159,11 +163,6 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 		return result, err
 	}
 	defer input.close() //nolint:errcheck // The file is only read.
-	if input.content != nil && job.files == nil && !c.Force && c.SegmentBytes == 0 {
-		if err := input.checkArchiveEntry(ctx); err != nil {
-			return result, err
-		}
-	}
 	var identical *api.Video
 	if job.path != "-" {
 		if identical, result.Skipped, err = c.findIdentical(ctx, connection, job.id, input); result.Skipped || err != nil {
@@ -171,13 +170,13 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 			return result, err
 		}
 	}
-	send := func(ctx context.Context) (*api.Video, error) {
-		return c.sendSource(ctx, connection, display, job, input, c.choosePrecondition(identical))
+	if input.content != nil && c.SegmentBytes == 0 {
+		if err := input.checkArchiveEntry(job.entryPath); err != nil {
+			return result, err
+		}
 	}
-	if job.path == "-" {
-		result.Video, err = send(ctx)
-	} else {
-		result.Video, err = input.sendUnlessChanged(ctx, send)
+	if result.Video, err = c.sendSource(ctx, connection, display, job, input, c.choosePrecondition(identical)); err == nil {
+		input.warnIfChanged(display.stderr, job.id)
 	}
 	return result, c.explainRefusal(job.id, err)
 }
@@ -189,7 +188,11 @@ func (c *UploadCommand) sendSource(ctx context.Context, connection *client.Clien
 	}
 	updateBar, removeBar := display.addBar(job.id, input.size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, SourceName: job.sourceName, OnProgress: updateBar}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, SourceName: job.sourceName, EntryPath: job.entryPath}
+	options.OnProgress = func(sentBytes int64) {
+		input.recordProgress(sentBytes)
+		updateBar(sentBytes)
+	}
 	switch {
 	case job.path == "-":
 		return connection.UploadStream(ctx, job.id, input.stream, options)

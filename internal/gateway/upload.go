@@ -32,6 +32,7 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 	if err != nil {
 		return err
 	}
+	upload.EntryPath = request.URL.Query().Get("entry")
 	if request.ContentLength > int64(g.config.MaxUploadBytes) {
 		return g.newTooLargeProblem()
 	}
@@ -182,10 +183,13 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 }
 
 func openAsset(source io.ReaderAt, size int64, upload ingest.Request) (*media.Asset, error) {
-	if upload.SegmentBytes > 0 {
+	switch {
+	case upload.EntryPath != "" && upload.SegmentBytes > 0:
+		return nil, api.NewProblem(http.StatusBadRequest, "entry selects a playlist of a package, so it cannot be combined with segment_bytes")
+	case upload.SegmentBytes > 0:
 		return media.OpenSynthetic(source, size, int64(upload.SegmentBytes))
 	}
-	return media.Open(source, size)
+	return media.OpenWithEntry(source, size, upload.EntryPath)
 }
 
 type idleTimeoutReader struct {

@@ -90,7 +90,7 @@ func (f *fixture) testImport(t *testing.T) {
 		"ChangedID": f.testImportKeepsDeleteWhenIDChanges, "DeleteDuringTransfer": f.testImportKeepsDeleteDuringTransfer,
 		"UnknownSource": f.testImportKeepsVideoWithoutReceipt, "OldReceiptOfOtherEndpoint": f.testOldReceiptKeepsOtherEndpointsVideo,
 		"DeletedMembers": f.testImportOmitsMembersOfDeletedPackage, "WithdrawnVariants": f.testImportOmitsVariantsOfWithdrawnPackage,
-		"SourceNames": f.testSearchFindsSourceNames,
+		"SourceNames": f.testSearchFindsSourceNames, "AmbiguousEntry": f.testUploadOfAmbiguousPackage,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}

@@ -22,7 +22,7 @@ type document struct {
 	links map[string]hls.LinkParser
 	// mediaPlaylists are the paths of a multivariant playlist's renditions.
 	mediaPlaylists []string
-	// variants are the result of listMainVariants.
+	// variants are the result of hlspackage.ListMainVariants.
 	variants []string
 	// trackKeys identify the segment lists of a media playlist or an MPD, except for subtitles.
 	trackKeys []string
@@ -109,6 +109,7 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 	if err != nil {
 		return err
 	}
+	playlist.References = slices.DeleteFunc(playlist.References, func(reference hls.Reference) bool { return reference.IsOptional && !t.hasFile(reference.Path) })
 	for _, reference := range playlist.References {
 		if !t.hasFile(reference.Path) {
 			return fmt.Errorf("it lists %.200q, which is missing", reference.Path)
@@ -116,26 +117,10 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 			d.mediaPlaylists, d.links[reference.Path] = append(d.mediaPlaylists, reference.Path), hls.VisitLinks
 		}
 	}
-	d.variants = listMainVariants(playlist)
+	d.variants = hlspackage.ListMainVariants(playlist)
 	d.addTrack(playlist.References, true, t)
 	d.isAuxiliary = playlist.IsIFramesOnly || len(playlist.References) > 0 && !playlist.IsMultivariant && d.trackKeys == nil
 	return nil
-}
-
-// listMainVariants returns the playlists of EXT-X-STREAM-INF tags. It omits those that are also audio renditions, unless all are.
-func listMainVariants(playlist *hls.Playlist) (variants []string) {
-	isAudio := map[string]bool{}
-	for _, reference := range playlist.References {
-		if reference.IsVariant {
-			variants = append(variants, reference.Path)
-		} else if reference.Kind == hls.KindPlaylist && reference.GetAttribute("TYPE") == "AUDIO" {
-			isAudio[reference.Path] = true
-		}
-	}
-	if videoVariants := slices.DeleteFunc(slices.Clone(variants), func(filePath string) bool { return isAudio[filePath] }); len(videoVariants) > 0 {
-		return videoVariants
-	}
-	return variants
 }
 
 func (d *document) parseMPD(text string, t *tree) error {

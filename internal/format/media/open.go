@@ -40,7 +40,10 @@ func HasVideoSignature(header []byte) bool {
 
 // Open detects the format of source by its content and parses it. A tar archive is a package or the parts of a title.
 // Work that reads all of source is left to Emit where the format allows it.
-func Open(source io.ReaderAt, size int64) (*Asset, error) {
+func Open(source io.ReaderAt, size int64) (*Asset, error) { return OpenWithEntry(source, size, "") }
+
+// OpenWithEntry is Open for a package whose entry is the playlist or MPD at entryPath, unless that is empty.
+func OpenWithEntry(source io.ReaderAt, size int64, entryPath string) (*Asset, error) {
 	if size <= 0 {
 		return nil, errEmpty
 	}
@@ -52,7 +55,9 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	var err error
 	switch framing, isTransportStream := mpegts.DetectFraming(header); {
 	case hlspackage.HasSignature(header):
-		result, err = layOutArchive(source, size)
+		result, err = layOutArchive(source, size, entryPath)
+	case entryPath != "":
+		err = fmt.Errorf("%w: the entry is %.200q, but the file is no tar archive", ErrInvalid, entryPath)
 	case mp4.HasSignature(header):
 		result, err = layOutMovie(source, size, manifest.FormatMP4, mp4.Demux)
 	case matroska.HasSignature(header):

@@ -31,12 +31,12 @@ type packagePart struct {
 	rendition int // math.MaxInt for KindOther
 }
 
-func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
+func layOutArchive(source io.ReaderAt, size int64, entryPath string) (layout, error) {
 	files, err := hlspackage.ListFiles(source, size)
 	if err != nil {
 		return layout{}, err
 	}
-	if parts := selectParts(files); len(parts) > 0 {
+	if parts := selectParts(files); len(parts) > 0 && entryPath == "" {
 		b, err := buildTitle(source, files, parts, nil)
 		if err != nil {
 			return layout{}, err
@@ -49,7 +49,7 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 	for _, file := range candidates {
 		file.IsExcludedAsEntry = isHidden(file)
 	}
-	directory, err := hlspackage.Open(source, files)
+	directory, err := hlspackage.OpenWithEntry(source, files, entryPath)
 	if err != nil {
 		return layout{}, err
 	}

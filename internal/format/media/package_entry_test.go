@@ -1,7 +1,10 @@
 package media
 
 import (
+	"bytes"
 	"fmt"
+	"path"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -79,8 +82,7 @@ func TestMediaPlaylistPrecedesANestedTrailer(t *testing.T) {
 		isEntry                      bool
 	}{
 		"film":            {path: "index.m3u8", playlist: film, isEntry: true},
-		"equal duration":  {path: "index.m3u8", playlist: formatPlaylist("5", "0.ts")},
-		"other name":      {path: "uncut.m3u8", playlist: film},
+		"preview":         {path: "preview.m3u8", playlist: formatPlaylist("0.5", "0.ts")},
 		"variant":         {path: "index.m3u8", playlist: film, otherVariant: variant + "../index.m3u8\n"},
 		"subtitles":       {path: "index.m3u8", playlist: formatPlaylist("10", "0.vtt")},
 		"missing segment": {path: "index.m3u8", playlist: formatPlaylist("10", "1.ts")},
@@ -95,32 +97,75 @@ func TestMediaPlaylistPrecedesANestedTrailer(t *testing.T) {
 	}
 }
 
-func TestArchivePlaysNoNestedTitle(t *testing.T) {
-	const playlistFormat = "#EXTM3U\n#EXT-X-TARGETDURATION:10\n#EXTINF:%d,\n0.ts\n#EXT-X-ENDLIST\n"
-	for name, test := range map[string]struct {
-		playlistPath  string
-		nestedSeconds int
-	}{
-		"EqualDuration": {"index.m3u8", 10},
-		"UnusualName":   {"film.m3u8", 4},
+// buildTitles takes titles of the form PATH:SECONDS. A multivariant playlist has the prefix +.
+func buildTitles(titles string) []byte {
+	files := map[string]string{}
+	for index, title := range strings.Fields(titles) {
+		title, isMultivariant := strings.CutPrefix(title, "+")
+		entryPath, seconds, _ := strings.Cut(title, ":")
+		directory, _ := path.Split(entryPath)
+		playlistPath, name := entryPath, fmt.Sprint("title", index)
+		if isMultivariant {
+			playlistPath, files[entryPath] = directory+name+".m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n"+name+".m3u8\n"
+		}
+		files[playlistPath], files[directory+name+".ts"] = "#EXTM3U\n#EXTINF:"+seconds+",\n"+name+".ts\n#EXT-X-ENDLIST\n", "x"
+	}
+	return buildArchive(files)
+}
+
+func TestAmbiguousEntryIsRefusedUnlessItIsNamed(t *testing.T) {
+	for _, titles := range []string{
+		"index.m3u8:10 +trailer/master.m3u8:10", "film.m3u8:10 +trailer/master.m3u8:4", "index.m3u8:4 +extras/master.m3u8:10",
+		"+master.m3u8:10 +backup.m3u8:10", "+ep1.m3u8:10 +ep2.m3u8:10", "+a/master.m3u8:10 +b/master.m3u8:10",
+		"index.m3u8:10 +trailer.m3u8:4", "film.m3u8:10 +trailer.m3u8:4", "ep1.m3u8:10 ep2.m3u8:10",
 	} {
-		t.Run(name, func(t *testing.T) {
-			asset, err := openBytes(buildArchive(map[string]string{
-				test.playlistPath: fmt.Sprintf(playlistFormat, 10), "0.ts": "film", "trailer/0.ts": "trailer",
-				"trailer/master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n", "trailer/index.m3u8": fmt.Sprintf(playlistFormat, test.nestedSeconds),
-			}))
-			if err != nil {
-				require.ErrorIs(t, err, ErrInvalid)
-				require.ErrorContains(t, err, "trailer/master.m3u8")
-				return
-			}
-			multivariant := storeAsset(t, asset).Package.Multivariant
-			if strings.Contains(multivariant, "trailer/") {
-				require.Contains(t, strings.Join(asset.Warnings, "\n"), `not reachable from the entry playlist "trailer/master.m3u8"`)
-				t.Skip("known issue package_plays_nested_trailer: the entry is trailer/master.m3u8, expected " + test.playlistPath)
-			}
-			require.Contains(t, multivariant, test.playlistPath)
-		})
+		archive := buildTitles(titles)
+		_, refusal := openBytes(archive)
+		require.ErrorIs(t, refusal, ErrInvalid, titles)
+		for index, title := range strings.Fields(titles) {
+			entryPath, _, _ := strings.Cut(strings.TrimPrefix(title, "+"), ":")
+			require.ErrorContains(t, refusal, strconv.Quote(entryPath))
+			asset, err := OpenWithEntry(bytes.NewReader(archive), int64(len(archive)), "./"+entryPath)
+			require.NoError(t, err, titles)
+			require.Regexp(t, fmt.Sprintf("title%d.m3u8|%s", index, entryPath), storeAsset(t, asset).Package.Multivariant, titles)
+		}
+	}
+}
+
+func TestUnambiguousEntryNeedsNoName(t *testing.T) {
+	for _, titles := range []string{
+		"+master.m3u8:10 +trailer/master.m3u8:20", "+master.m3u8:10 +trailer.m3u8:4", "+master.m3u8:10 preview.m3u8:4", "+film.m3u8:10 unused.m3u8:10",
+		"+hls/master.m3u8:10 preview.m3u8:4", "+hls/master.m3u8:10 index.m3u8:10", "+cmaf/master.m3u8:10 +hls/master.m3u8:10", "+index.m3u8:10 +master.m3u8:10",
+	} {
+		asset, err := openBytes(buildTitles(titles))
+		require.NoError(t, err, titles)
+		require.Contains(t, storeAsset(t, asset).Package.Multivariant, "title0.m3u8", titles)
+	}
+}
+
+func TestNamedEntryMustBeAPlaylistOfTheArchive(t *testing.T) {
+	archive := buildTitles("index.m3u8:4")
+	for entryPath, content := range map[string][]byte{"absent.m3u8": archive, "title0.ts": archive, "index.m3u8": GenerateDemo()} {
+		_, err := OpenWithEntry(bytes.NewReader(content), int64(len(content)), entryPath)
+		require.ErrorIs(t, err, ErrInvalid)
+		require.ErrorContains(t, err, entryPath)
+	}
+}
+
+func TestURIThatPlayersDoNotLoadNeedsNoFile(t *testing.T) {
+	const segment, gap = "#EXTINF:4,\n0.ts\n", "#EXT-X-GAP\n#EXTINF:4,\n"
+	for tags, expectedMillis := range map[string]int{
+		gap + "absent.ts\n" + segment: 8000, segment + gap + "empty.ts\n": 8000, segment + gap + "#EXT-X-BYTERANGE:9@9\n0.ts\n": 8000, segment + gap + "0.ts\n": 8000,
+		segment + "#EXT-X-MAP:URI=\"absent.mp4\"\n" + gap + "absent.m4s\n": 8000, segment + "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"absent.ts\"\n": 4000,
+		gap + "absent.ts\n": 0,
+	} {
+		asset, err := openBytes(buildArchive(map[string]string{"index.m3u8": "#EXTM3U\n" + tags + "#EXT-X-ENDLIST\n", "0.ts": "x", "empty.ts": ""}))
+		if expectedMillis == 0 {
+			require.ErrorContains(t, err, "no segments other than gaps")
+			continue
+		}
+		require.NoError(t, err, tags)
+		require.Equal(t, expectedMillis, storeAsset(t, asset).Package.DurationMillis, tags)
 	}
 }
 

@@ -15,6 +15,8 @@ type Request struct {
 	ID string
 	// SourceName is ignored unless video.SelectSourceName accepts it.
 	SourceName string
+	// EntryPath, unless empty, names the playlist or MPD of a package that is served.
+	EntryPath string
 	// SegmentBytes is 0 for a real video.
 	SegmentBytes int
 	Precondition video.Precondition

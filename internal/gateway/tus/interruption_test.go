@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,14 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/tus"
-	"github.com/sovira/vodstore/internal/platform/filestate"
 )
 
 // startFixtureWithMiddleware lets serveChunk wrap each PATCH.
@@ -122,46 +119,4 @@ func TestIngestOutlastsTheTimeoutOfAProxy(t *testing.T) {
 	require.NoError(t, err)
 	_, err = uploader.UploadResumable(t.Context(), "clip", bytes.NewReader(data), 5, client.ResumableOptions{})
 	require.NoError(t, err)
-}
-
-// checkedFile fails each read once its file has changed, like a source of the upload command.
-type checkedFile struct {
-	*os.File
-	original os.FileInfo
-}
-
-func (f checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if current, err := f.Stat(); err != nil {
-		return 0, err
-	} else if err := filestate.CheckUnchanged(f.Name(), f.original, current); err != nil {
-		return 0, err
-	}
-	return f.File.ReadAt(buffer, offset)
-}
-
-func TestAbortOfAGrownFileCancelsItsIngest(t *testing.T) {
-	t.Parallel()
-	file, err := os.Create(filepath.Join(t.TempDir(), "clip"))
-	require.NoError(t, err)
-	defer file.Close()
-	require.NoError(t, file.Truncate(5))
-	original, err := file.Stat()
-	require.NoError(t, err)
-	uploadContext, abort := context.WithCancel(t.Context())
-	defer abort()
-	ingestContexts := make(chan context.Context, 1)
-	store := func(ctx context.Context, _ ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
-		_, err := io.Copy(io.Discard, io.NewSectionReader(source, 0, size))
-		assert.NoError(t, errors.Join(err, file.Truncate(6)))
-		ingestContexts <- ctx
-		abort()
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	f := startFixtureWithMiddleware(t, tus.Config{Directory: t.TempDir(), Ingest: store}, http.Handler.ServeHTTP)
-	uploader, err := client.New(client.Config{Gateways: []string{f.server.URL}})
-	require.NoError(t, err)
-	_, err = uploader.UploadResumable(uploadContext, "clip", checkedFile{file, original}, 5, client.ResumableOptions{})
-	require.Error(t, err)
-	require.Error(t, (<-ingestContexts).Err(), "the ingest can still commit after the client has returned")
 }

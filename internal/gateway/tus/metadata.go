@@ -25,7 +25,7 @@ var concatenationProblem = api.NewProblem(http.StatusBadRequest, "Upload-Concat 
 
 // parseMetadata also takes the digest from header, because a client may know it only when it sends the last chunk.
 func parseMetadata(metadata tusd.MetaData, header http.Header) (request ingest.Request, problem *api.Problem) {
-	request.ID, request.SourceName = metadata["id"], metadata["source_name"]
+	request.ID, request.SourceName, request.EntryPath = metadata["id"], metadata["source_name"], metadata["entry"]
 	err := video.ValidateID(request.ID)
 	if err != nil {
 		return request, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key id: %v", err)

@@ -126,10 +126,7 @@ func (f *File) GetDepth() int { return strings.Count(f.Path, "/") }
 
 // findNearestToRoot breaks ties by the path without its extension, so that master.m3u8 precedes master-old.m3u8.
 func (v *validator) findNearestToRoot(files []*File) *File {
-	getSortKey := func(file *File) string {
-		return strings.TrimSuffix(file.Path, path.Ext(file.Path))
-	}
 	return slices.MinFunc(files, func(x, y *File) int {
-		return cmp.Or(x.GetDepth()-y.GetDepth(), strings.Compare(getSortKey(x), getSortKey(y)), strings.Compare(x.Path, y.Path))
+		return cmp.Or(x.GetDepth()-y.GetDepth(), strings.Compare(x.getStem(), y.getStem()), strings.Compare(x.Path, y.Path))
 	})
 }

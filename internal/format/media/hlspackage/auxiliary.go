@@ -16,7 +16,6 @@ const toleratedDurationSeconds = 3
 // isAuxiliaryPlaylist reports whether entry plays something else than mpd does: only subtitles
 // or images or, from a deeper directory, media of another duration.
 func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
-	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
 	segments := v.listFirstSegments(entry)
 	if len(segments) == 0 {
 		return false
@@ -26,7 +25,7 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 	} else if entry.GetDepth() <= mpd.GetDepth() {
 		return false
 	}
-	text, err := v.readPlaylist(mpd)
+	text, err := v.peekText(mpd)
 	if err != nil {
 		return false
 	}
@@ -46,7 +45,7 @@ func isTextOrImage(segment hls.Reference) bool {
 }
 
 // entryNames are the usual names of a directory's own playlist.
-var entryNames = strings.Fields("index.m3u8 main.m3u8 manifest.m3u8 master.m3u8 playlist.m3u8 prog_index.m3u8")
+var entryNames = strings.Fields("index main manifest master playlist prog_index")
 
 // findEnclosingTitle returns nil unless entry is a shorter title, such as a trailer, in a subdirectory of a valid media playlist.
 // That must have one of entryNames, be the only one at its depth, and belong to no multivariant playlist.
@@ -56,23 +55,13 @@ func (v *validator) findEnclosingTitle(entry *File, multivariant, media []*File)
 	}
 	candidate := v.findNearestToRoot(media)
 	directory, name := path.Split(candidate.Path)
-	if candidate.GetDepth() >= entry.GetDepth() || !strings.HasPrefix(entry.Path, directory) || !slices.Contains(entryNames, name) ||
+	if candidate.GetDepth() >= entry.GetDepth() || !strings.HasPrefix(entry.Path, directory) || !slices.Contains(entryNames, strings.TrimSuffix(name, ".m3u8")) ||
 		slices.ContainsFunc(media, func(other *File) bool { return other != candidate && other.GetDepth() == candidate.GetDepth() }) ||
 		v.findLinkedPlaylists(multivariant)[candidate] {
 		return nil
 	}
-	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
-	text, err := v.readPlaylist(candidate)
-	if err != nil {
-		return nil
-	}
-	playlist, err := hls.ParsePlaylist(candidate.Path, text, maxReferenceCount)
-	if err != nil || !playlist.HasEndList || playlist.IsIFramesOnly || playlist.EmptySegmentError != nil ||
-		slices.ContainsFunc(playlist.References, isTextOrImage) || v.checkReferences(candidate, playlist.References) != nil {
-		return nil
-	}
-	entrySeconds := sumSeconds(v.listFirstSegments(entry))
-	if entrySeconds == 0 || sumSeconds(playlist.References) <= entrySeconds+toleratedDurationSeconds {
+	enclosing, entrySeconds := summarizeMediaPlaylist(candidate, v.readValidPlaylist(candidate)), sumSeconds(v.listFirstSegments(entry))
+	if enclosing == nil || entrySeconds == 0 || enclosing.seconds <= entrySeconds+toleratedDurationSeconds {
 		return nil
 	}
 	return candidate
@@ -106,7 +95,6 @@ func (v *validator) preferMasterPlaylist(entry *File, candidates []*File) *File 
 
 // findVariantPaths returns nil if file is invalid or references a missing file.
 func (v *validator) findVariantPaths(file *File) map[string]bool {
-	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
 	paths := map[string]bool{}
 	for _, reference := range v.listReferences(file) {
 		if !v.HasFile(reference.Path) {
@@ -153,12 +141,9 @@ func (v *validator) listFirstSegments(entry *File) []hls.Reference {
 	return slices.DeleteFunc(references, func(reference hls.Reference) bool { return !isSegment(reference) })
 }
 
-// listReferences marks no file. It returns nil after an error, which parsePlaylist reports.
 func (v *validator) listReferences(file *File) []hls.Reference {
-	if text, err := v.readPlaylist(file); err == nil {
-		if playlist, err := hls.ParsePlaylist(file.Path, text, maxReferenceCount); err == nil {
-			return playlist.References
-		}
+	if playlist := v.peekPlaylist(file); playlist != nil {
+		return playlist.References
 	}
 	return nil
 }

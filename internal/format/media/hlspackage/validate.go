@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,17 +54,22 @@ func newValidator(source io.ReaderAt, files []*File) *validator {
 
 // Open validates the files of an archive.
 func Open(source io.ReaderAt, files []*File) (*Directory, error) {
-	return newValidator(source, files).openDirectory()
+	return OpenWithEntry(source, files, "")
 }
 
-// FindEntry returns the playlist or MPD that Open takes as the entry, without validating it.
-func FindEntry(source io.ReaderAt, files []*File) (*File, error) {
-	entry, _, _, err := newValidator(source, files).selectEntries()
-	return entry, err
+// OpenWithEntry serves the playlist or MPD at entryPath. If that is empty, the entry must be unambiguous.
+func OpenWithEntry(source io.ReaderAt, files []*File, entryPath string) (*Directory, error) {
+	return newValidator(source, files).openDirectory(entryPath)
 }
 
-func (v *validator) openDirectory() (*Directory, error) {
-	entry, err := v.addEntries()
+// CheckEntry returns the error of OpenWithEntry if that cannot select an entry. It reads only playlists.
+func CheckEntry(source io.ReaderAt, files []*File, entryPath string) error {
+	_, _, _, err := newValidator(source, files).selectEntries(entryPath)
+	return err
+}
+
+func (v *validator) openDirectory(entryPath string) (*Directory, error) {
+	entry, err := v.addEntries(entryPath)
 	if err == nil {
 		v.prepareSubtitles()
 		err = v.checkCompression()
@@ -81,18 +87,24 @@ func (v *validator) openDirectory() (*Directory, error) {
 }
 
 // selectEntries returns the MPD as entry too if the package has no playlist of the same title.
-func (v *validator) selectEntries() (entry, mpd *File, isMultivariant bool, err error) {
+func (v *validator) selectEntries(entryPath string) (entry, mpd *File, isMultivariant bool, err error) {
+	if entryPath != "" {
+		return v.selectNamedEntries(entryPath)
+	}
 	entry, isMultivariant, err = v.findEntry()
 	mpd = v.findMPD(entry)
 	if mpd != nil && (errors.Is(err, track.ErrUnsupported) || errors.Is(err, track.ErrInvalid) || err == nil && v.isAuxiliaryPlaylist(entry, mpd)) {
-		return mpd, mpd, false, nil
+		entry, isMultivariant, err = mpd, false, nil
+	}
+	if err == nil {
+		err = v.checkAmbiguity(entry)
 	}
 	return entry, mpd, isMultivariant, err
 }
 
 // addEntries adds the entry playlist and the MPD, of which one may be missing, and returns the first.
-func (v *validator) addEntries() (*File, error) {
-	entry, mpd, isMultivariant, err := v.selectEntries()
+func (v *validator) addEntries(entryPath string) (*File, error) {
+	entry, mpd, isMultivariant, err := v.selectEntries(entryPath)
 	switch {
 	case err != nil:
 	case entry == mpd:
@@ -155,7 +167,11 @@ func (v *validator) selectPlaylist(multivariant, media []*File) (entry *File, is
 		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist, MPD or MP4 file among its %d files", len(v.Files))
 	}
 	if len(media) > 1 {
-		return nil, false, newInvalidError("there are %d media playlists and no multivariant playlist", len(media))
+		candidates := make([]string, len(media))
+		for index, file := range media {
+			candidates[index] = strconv.Quote(file.Path)
+		}
+		return nil, false, fmt.Errorf("%w; there are %d media playlists and no multivariant playlist", newAmbiguityError(candidates), len(media))
 	}
 	return media[0], false, nil
 }
@@ -167,6 +183,22 @@ func (v *validator) readPlaylist(file *File) (string, error) {
 	data := make([]byte, file.Size)
 	err := track.ReadFull(v.source, data, file.Offset)
 	return string(data), err
+}
+
+// peekText is readPlaylist without a charge to playlistBytes.
+func (v *validator) peekText(file *File) (string, error) {
+	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
+	return v.readPlaylist(file)
+}
+
+// peekPlaylist marks no file. It returns nil after an error, which parsePlaylist reports.
+func (v *validator) peekPlaylist(file *File) *hls.Playlist {
+	if text, err := v.peekText(file); err == nil {
+		if playlist, err := hls.ParsePlaylist(file.Path, text, maxReferenceCount); err == nil {
+			return playlist
+		}
+	}
+	return nil
 }
 
 // parsePlaylist also checks that each referenced file exists and contains its byte range.
@@ -185,7 +217,9 @@ func (v *validator) parsePlaylist(file *File) (playlist *hls.Playlist, text stri
 	v.referenceCount += len(playlist.References)
 	v.hasInternalKey = v.hasInternalKey || playlist.HasInternalKey
 	for _, reference := range playlist.References {
-		v.filesByPath[reference.Path].isReferenced = true
+		if v.containsRange(reference) {
+			v.filesByPath[reference.Path].isReferenced = true
+		}
 	}
 	return playlist, text, nil
 }
@@ -197,14 +231,20 @@ func describeParseError(file *File, err error) error {
 	return newInvalidError("playlist %q: %v", file.Path, err)
 }
 
+func (v *validator) containsRange(reference hls.Reference) bool {
+	target := v.filesByPath[reference.Path]
+	return target != nil && max(reference.Offset+reference.Length, 1) <= target.Size
+}
+
+// checkReferences accepts a URI without content if players do not load it.
 func (v *validator) checkReferences(file *File, references []hls.Reference) error {
 	for _, reference := range references {
-		target := v.filesByPath[reference.Path]
-		if target == nil {
+		switch target := v.filesByPath[reference.Path]; {
+		case reference.IsOptional || v.containsRange(reference):
+		case target == nil:
 			return newInvalidError("playlist %q lists %.200q, which is missing", file.Path, reference.Path)
-		}
-		if end := max(reference.Offset+reference.Length, 1); end > target.Size {
-			return newInvalidError("%q is truncated: it has %d bytes, but playlist %q needs %d", target.Path, target.Size, file.Path, end)
+		default:
+			return newInvalidError("%q is truncated: it has %d bytes, but playlist %q needs %d", target.Path, target.Size, file.Path, max(reference.Offset+reference.Length, 1))
 		}
 	}
 	return nil
@@ -261,9 +301,11 @@ func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, er
 		return nil, describeParseError(file, playlist.EmptySegmentError)
 	}
 	file.Rendition = v.playlistCount
-	if segments, err = v.addRendition(file, playlist.References, 0, playlist.IsIFramesOnly); err == nil && len(segments) == 0 {
-		err = newInvalidError("playlist %q has no segments", file.Path)
-	} else if err == nil {
+	segments, err = v.addRendition(file, playlist.References, 0, playlist.IsIFramesOnly)
+	playlist.References = slices.DeleteFunc(playlist.References, func(reference hls.Reference) bool { return reference.IsOptional && !v.containsRange(reference) })
+	if hasContent := slices.ContainsFunc(playlist.References, isSegment); err == nil && (len(segments) == 0 || !hasContent && file.Rendition == 0) {
+		err = newInvalidError("playlist %q has no segments other than gaps", file.Path)
+	} else if err == nil && hasContent {
 		v.inspectPlaylist(file, playlist)
 	}
 	if file.Rendition == 0 {
@@ -285,6 +327,9 @@ func (v *validator) addRendition(file *File, references []hls.Reference, seconds
 			continue
 		}
 		target := v.filesByPath[reference.Path]
+		if reference.IsOptional && !v.containsRange(reference) {
+			target, reference.Length = &File{}, 0 // A gap has only a duration.
+		}
 		listed := Range{Offset: reference.Offset, Length: cmp.Or(reference.Length, target.Size), Kind: reference.Kind}
 		if reference.Kind == hls.KindSegment {
 			listed.StartMillis = uint32(math.Round(1000 * seconds))
