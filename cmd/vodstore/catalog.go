@@ -17,6 +17,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/platform/fsync"
@@ -116,6 +117,9 @@ type catalogBackupCommand struct {
 
 func (c *catalogBackupCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
+		if err := markers.AttachOnce(ctx, store, identity); err != nil {
+			return err
+		}
 		return c.writeBackup(ctx, store, identity.ClusterID)
 	})
 }

@@ -129,11 +129,13 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 			summary.count(entries)
 			return encoder.Encode(backupBatch{ShardIndex: shard.index, Entries: entries})
 		}
-		err := c.scanSnapshot(ctx, shard, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
-			if key := string(entry.Key); isBackedUp(key) && batch.add(backupEntry{Key: key, Value: entry.Value}) {
-				return flush()
-			}
-			return nil
+		err := shard.runPublishedRead(ctx, func(ctx context.Context) ([]keyRange, error) {
+			return []keyRange{getPrefixRange(pendingPrefix)}, c.scanSnapshot(ctx, shard, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
+				if key := string(entry.Key); isBackedUp(key) && batch.add(backupEntry{Key: key, Value: entry.Value}) {
+					return flush()
+				}
+				return nil
+			})
 		})
 		if err != nil {
 			return err

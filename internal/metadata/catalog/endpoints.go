@@ -18,8 +18,6 @@ import (
 type Endpoints struct {
 	Shards [][]string  // the host:port of every member of every shard
 	TLS    *tls.Config // nil in tests only
-	// IsExternal is unused.
-	IsExternal bool
 	// DialOptions let a test replace the transport.
 	DialOptions []grpc.DialOption
 }

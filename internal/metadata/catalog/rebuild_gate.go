@@ -51,8 +51,7 @@ func bypassRebuildGate(ctx context.Context) context.Context {
 // readComplete is read for the keys of videos. Its results are from a revision at which the catalog
 // was complete, or it returns ErrRebuilding, ErrTooFewNodes or ErrShardLost.
 func (s *shard) readComplete(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
-	results, _, err := s.readCompleteWithRevision(ctx, operations...)
-	return results, err
+	return s.readPublished(ctx, operations...)
 }
 
 func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
