@@ -20,6 +20,9 @@ type Injection struct {
 
 	// SeekMS is the part of the mean time that depends on the distance from the previous operation.
 	SeekMS float64 `json:"seek_ms,omitempty"`
+	// InnerRateRatio, unless it is 0, is the transfer rate of the innermost zone over that of the outermost.
+	// BytesPerSecond is then the mean of the whole disk, and a file lies where its file system has put it.
+	InnerRateRatio float64 `json:"inner_rate_ratio,omitempty"`
 	// OpenOperations is the number of random accesses that opening a file costs.
 	OpenOperations int `json:"open_operations,omitempty"`
 	// MetadataByteScale multiplies the transferred bytes of manifests, file headers and block headers,

@@ -20,6 +20,7 @@ type nodeInjectCommand struct {
 	FlashBytesPerSecond      float64    `help:"Transfer rate of each flash directory."`
 	HiccupPeriodMS           float64    `name:"hiccup-period-ms" help:"Apply --hiccup-probability to each such period of busy time instead of each operation."`
 	OpenOperations           int        `help:"Random accesses that opening a file costs. It applies with --bytes-per-second, like the following flags."`
+	InnerRateRatio           float64    `help:"Transfer rate of the innermost zone over that of the outermost. Files then lie at their real block addresses."`
 	MetadataByteScale        float64    `help:"Factor for the transferred bytes of manifests and headers, in a test with scaled bytes."`
 	LimitOperationsPerSecond float64    `help:"Limit of each disk's sustained operations."`
 	LimitBytesPerSecond      float64    `help:"Limit of each disk's sustained transfer rate."`
@@ -30,7 +31,7 @@ func (c *nodeInjectCommand) Run(ctx context.Context, connection *client.Client) 
 	injection := api.Injection{
 		Channels: c.Channels, ShiftMS: c.ShiftMS, ExpMeanMS: c.ExpMeanMS, HiccupProbability: c.HiccupProbability, HiccupMS: c.HiccupMS,
 		BytesPerSecond: c.BytesPerSecond, SeekMS: c.SeekMS, FlashShiftMS: c.FlashShiftMS, FlashBytesPerSecond: c.FlashBytesPerSecond,
-		HiccupPeriodMS: c.HiccupPeriodMS, OpenOperations: c.OpenOperations, MetadataByteScale: c.MetadataByteScale,
+		HiccupPeriodMS: c.HiccupPeriodMS, OpenOperations: c.OpenOperations, InnerRateRatio: c.InnerRateRatio, MetadataByteScale: c.MetadataByteScale,
 		LimitOperationsPerSecond: c.LimitOperationsPerSecond, LimitBytesPerSecond: c.LimitBytesPerSecond, BurstSeconds: c.BurstSeconds,
 	}
 	return c.Target.report("injection set", connection.SetInjection(ctx, c.Target.Name, injection))

@@ -54,6 +54,7 @@ func validateInjection(injection cluster.Injection) error {
 		{"hiccup_period_ms", injection.HiccupPeriodMS, maxInjectedMilliseconds},
 		{"open_operations", float64(injection.OpenOperations), maxInjectedOpenOperations},
 		{"metadata_byte_scale", injection.MetadataByteScale, 1},
+		{"inner_rate_ratio", injection.InnerRateRatio, 1},
 		{"burst_seconds", injection.BurstSeconds, maxInjectedBurstSeconds},
 		{"flash_shift_ms", injection.FlashShiftMS, maxInjectedMilliseconds},
 		{"seek_ms", injection.SeekMS, injection.ShiftMS + injection.ExpMeanMS},

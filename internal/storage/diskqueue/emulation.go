@@ -12,13 +12,21 @@ import (
 // meanRootDistance is the mean square root of the distance between two uniform positions in [0, 1].
 const meanRootDistance = 8.0 / 15
 
-// drawTime returns the time of one access that follows a seek over distance, a fraction of the disk.
-func (i *injection) drawTime(random *rand.Rand, distance float64, byteCount int) time.Duration {
+// getTransferRate returns the bytes per second at position. A cylinder's rate and capacity are
+// proportional to its radius, and the positions begin at the outermost one.
+func (i *injection) getTransferRate(position uint64) float64 {
+	ratio := cmp.Or(i.InnerRateRatio, 1)
+	radius := math.Sqrt(1 - float64(position)/math.MaxUint64*(1-ratio*ratio))
+	return i.BytesPerSecond * radius * 2 / (1 + ratio)
+}
+
+// drawTime returns the time of one access at position that follows a seek over distance, a fraction of the disk.
+func (i *injection) drawTime(random *rand.Rand, position uint64, distance float64, byteCount int) time.Duration {
 	shift, expMean, milliseconds := i.ShiftMS, i.ExpMeanMS, 0.0
 	if i.isPhysical() {
 		// The seek replaces the same mean time of the shift, and then of the exponential part.
 		shift, expMean = max(0, shift-i.SeekMS), max(0, expMean-max(0, i.SeekMS-shift))
-		milliseconds = i.SeekMS*math.Sqrt(distance)/meanRootDistance + 1000*float64(byteCount)/i.BytesPerSecond
+		milliseconds = i.SeekMS*math.Sqrt(distance)/meanRootDistance + 1000*float64(byteCount)/i.getTransferRate(position)
 	}
 	milliseconds += shift + expMean*random.ExpFloat64()
 	hiccupProbability := i.HiccupProbability
@@ -53,7 +61,7 @@ func (c *channel) emulateAccess(access Access) (occupancy time.Duration) {
 }
 
 func (c *channel) addSample(distance float64, byteCount int) {
-	c.samples = append(c.samples, sample{c.injection.drawTime(c.queue.random, distance, byteCount), byteCount, true})
+	c.samples = append(c.samples, sample{c.injection.drawTime(c.queue.random, c.operation.position, distance, byteCount), byteCount, true})
 }
 
 // emulatePhysicalAccess adds the time of an open and of a rate limit to the first sample, because a
@@ -69,7 +77,7 @@ func (c *channel) emulatePhysicalAccess(access Access) {
 	}
 	if access.IsOpened {
 		for range c.injection.OpenOperations {
-			c.samples[0].time += c.injection.drawTime(c.queue.random, meanRootDistance*meanRootDistance, 0)
+			c.samples[0].time += c.injection.drawTime(c.queue.random, c.operation.position, meanRootDistance*meanRootDistance, 0)
 			c.samples = append(c.samples, sample{})
 		}
 	}

@@ -1,6 +1,7 @@
 package diskqueue
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -37,4 +38,20 @@ func TestHiccupsByPeriodTakeTheSameShareOfAnyOperationSize(t *testing.T) {
 		s.keepSubmitting(1, Foreground, func() (int, time.Duration) { return byteCount, 0 })
 		require.InEpsilon(t, 0.5*200_000/float64(1+byteCount/1000), s.runFor(200).Operations[Foreground], 0.05)
 	}
+}
+
+func TestZonesFollowTheRealAddressAndKeepTheMeanRate(t *testing.T) {
+	measureSeconds := func(ratio float64, file File) float64 {
+		s := newSimulation(cluster.Injection{Channels: 1, BytesPerSecond: 75_000, InnerRateRatio: ratio})
+		return s.measureLatencies(t, &Operation{File: file, Bytes: 7500})[0].Seconds()
+	}
+	require.InEpsilon(t, 0.075, measureSeconds(0.5, File{ID: math.MaxUint64, Address: 2}), 0.001)
+	require.InEpsilon(t, 0.15, measureSeconds(0.5, File{Address: math.MaxUint16}), 0.001)
+	require.InEpsilon(t, 0.15, measureSeconds(0.5, File{ID: math.MaxUint64, Address: 1}), 0.001, "ID replaces an unknown Address")
+	require.InEpsilon(t, 0.1, measureSeconds(0, File{Address: 2}), 0.001)
+	var meanSeconds float64
+	for index := range uint64(64) {
+		meanSeconds += measureSeconds(0.5, File{Address: 512 + 1024*index}) / 64
+	}
+	require.InEpsilon(t, 0.1, meanSeconds, 0.001)
 }

@@ -63,6 +63,9 @@ func (q *Queue) locate(file File) (_ *device, position uint64) {
 	switch {
 	case q.injection.isPhysical():
 		index, fraction := bits.Mul64(file.ID, uint64(len(q.devices)))
+		if q.injection.InnerRateRatio > 0 && file.Address > 1 {
+			fraction = file.Address << (64 - 16)
+		}
 		return q.devices[index], fraction
 	case q.injection.isActive():
 		return q.devices[0], 0

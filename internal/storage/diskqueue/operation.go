@@ -33,9 +33,10 @@ type Task interface {
 type File struct {
 	// Directory is the index of the data directory.
 	Directory int
-	// ID is a hash of the file's name. It selects the file's emulated disk and its position there.
+	// ID is a hash of the file's name. It selects the file's emulated disk, and its position there
+	// unless that disk has zones and Address is known.
 	ID uint64
-	// Address is the position on the real disk, in any unit. It is 0 if unknown.
+	// Address is the position on the real disk, from 2 to math.MaxUint16. It is lower if unknown.
 	Address uint64
 }
 

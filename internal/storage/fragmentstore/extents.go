@@ -12,8 +12,6 @@ import (
 const (
 	// A copy that outgrows its allocation doubles it, by at most maxAllocationStep.
 	maxAllocationStep = 128 << 20
-	// Addresses are in units of 1 GiB, counted from 1.
-	addressShift = 30
 	// fiemapRequest is FS_IOC_FIEMAP of linux/fs.h.
 	fiemapRequest = 0xc020660b
 )
@@ -55,21 +53,23 @@ type fiemap struct {
 }
 
 // readAddress returns the address of the file's first extent, or 1 if the file system does not tell.
-func readAddress(descriptor int) uint16 {
+// The addresses from 2 up divide the totalBytes of the file system evenly.
+func readAddress(descriptor int, totalBytes int64) uint16 {
 	request := fiemap{length: 1, extentCount: 1}
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fiemapRequest, uintptr(unsafe.Pointer(&request)))
-	if errno != 0 || request.mappedCount == 0 {
+	if errno != 0 || request.mappedCount == 0 || totalBytes == 0 {
 		return 1
 	}
-	return uint16(min(1+request.physical>>addressShift, math.MaxUint16))
+	return uint16(min(2+math.MaxUint16*float64(request.physical)/float64(totalBytes), math.MaxUint16))
 }
 
 // learnAddress records the address of an open copy, unless it is known.
 func (s *Store) learnAddress(key video.CopyKey, file File) {
-	if _, address, _ := s.LocateAddress(key); address != 0 {
+	diskIndex, address, _ := s.LocateAddress(key)
+	if address != 0 {
 		return
 	}
-	address := readAddress(file.GetDescriptor())
+	address = readAddress(file.GetDescriptor(), s.disks[diskIndex].totalBytes.Load())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if bucket, position, found := s.index.search(packKey(key)); found {
