@@ -40,6 +40,9 @@ func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes
 		return s.Cluster.ExtraCopyFraction, s.ScaleBytes(s.Cluster.FlashBytes)
 	}
 	layout := prediction.RankReplicas(s, workload.New(s))
+	if isLimitedBySpace(s) {
+		return s.Cluster.ExtraCopyFraction, layout.FlashBytes
+	}
 	return layout.ExtraCopyFraction, layout.FlashBytes
 }
 
@@ -47,7 +50,10 @@ func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes
 func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 	var fraction float64
 	fraction, config.FlashBytes = ConvertBudgets(s)
-	config.ExtraFlags = map[cluster.Role][]string{cluster.RoleController: {fmt.Sprint(budgetFlag, fraction)}}
+	config.ExtraFlags = map[cluster.Role][]string{}
+	if !isLimitedBySpace(s) || fraction != planner.DefaultConfig.ExtraCopyFraction {
+		config.ExtraFlags[cluster.RoleController] = []string{fmt.Sprint(budgetFlag, fraction)}
+	}
 	// An --executable before v0.6.0 lacks this flag.
 	if reserve := s.Cluster.AdmissionReserve; reserve != planner.DefaultConfig.AdmissionReserve {
 		config.ExtraFlags[cluster.RoleController] = append(config.ExtraFlags[cluster.RoleController], fmt.Sprint("--admission-reserve=", reserve))
@@ -61,6 +67,9 @@ func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 // the viewing that it has measured. A running cluster's operator has to apply the correction. A budget that is
 // not converted is only lowered: it is a fraction of the manifests too, which are too large in a scaled test.
 func (t *trial) correctBudget(ctx context.Context) error {
+	if isLimitedBySpace(t.scenario) {
+		return nil
+	}
 	budget := t.scenario.Cluster.ExtraCopyFraction
 	fraction, gain, minFraction := budget, 1.0, 0.0
 	if hasConvertedBudgets(t.scenario) {
@@ -155,6 +164,9 @@ func (t *trial) auditReplicas(ctx context.Context) error {
 		return err
 	}
 	t.observe(func(observed *report.Cluster) { observed.Replicas = measured })
+	if fill := t.scenario.Cluster.Fill; fill*(1+measured.LibraryFraction) > 1 {
+		return fmt.Errorf("they take %.4f of the library's stored bytes, which does not fit on disks with cluster.fill %v", measured.LibraryFraction, fill)
+	}
 	if budget := t.scenario.Cluster.ExtraCopyFraction; hasConvertedBudgets(t.scenario) && measured.LibraryFraction > tolerance*budget {
 		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", measured.LibraryFraction, budget)
 	}

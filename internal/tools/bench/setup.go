@@ -48,7 +48,12 @@ type server struct {
 	segmentRate float64
 }
 
-// assignFleet pairs the scenario's service times with the storage nodes in a seeded order.
+// orderFleet returns the index in the scenario's fleet of each storage node, in the order of their names.
+func orderFleet(s *scenario.Scenario) []int {
+	return rand.New(rand.NewPCG(s.Seed, 0)).Perm(len(s.ListInjections()))
+}
+
+// assignFleet pairs the scenario's service times with the storage nodes.
 func (t *trial) assignFleet(ctx context.Context) error {
 	nodes, err := t.client.ListNodes(ctx)
 	if err != nil {
@@ -60,7 +65,7 @@ func (t *trial) assignFleet(ctx context.Context) error {
 		return fmt.Errorf("the cluster has %d storage nodes, but the scenario's fleet has %d", len(nodes), len(injections))
 	}
 	slices.SortFunc(nodes, func(a, b api.Node) int { return strings.Compare(a.Name, b.Name) })
-	for nodeIndex, injectionIndex := range rand.New(rand.NewPCG(t.scenario.Seed, 0)).Perm(len(nodes)) {
+	for nodeIndex, injectionIndex := range orderFleet(t.scenario) {
 		t.fleet = append(t.fleet, server{nodes[nodeIndex].Name, injections[injectionIndex], t.scenario.ComputeSegmentRate(injections[injectionIndex])})
 	}
 	return nil

@@ -92,6 +92,11 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 		config.StorageCacheBytes = &storageBytes
 	}
 	applyBudgets(s, &config)
+	if s.Cluster.Fill > 0 {
+		disks := newLoopDisks(s, filepath.Join(directory, "disks"))
+		config.PrepareProcess = func(process *localcluster.Process) error { return disks.mount(ctx, process) }
+		defer disks.unmountAll(logger)
+	}
 	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))
 	logger.Info("starting a local cluster", "storage_nodes", config.StorageNodes, "policy", config.Policy, "logs", filepath.Join(directory, "logs"))
 	local, err := localcluster.Start(ctx, config)

@@ -14,6 +14,7 @@ const (
 	defaultDelayLimit = 2 * time.Second
 	maxStalledShare   = 0.01
 	maxStallRatio     = 0.001
+	maxBitrateLoss    = 0.01
 	// maxSlowShare of the segments may take over slowLatency on physical disks. Players time out then.
 	maxSlowShare = 0.01
 	slowLatency  = 10 * time.Second
@@ -42,6 +43,9 @@ type Summary struct {
 	PlayingViewers     float64 `json:"playing_viewers"`
 	ViewersPerDisk     float64 `json:"playing_viewers_per_disk,omitempty"`
 	DeliveredPerPlayed float64 `json:"delivered_per_played_segment"`
+	// PlayedMbps is the mean video bitrate of the ladders. BitrateLoss is the share that adaptive players gave up.
+	PlayedMbps  float64 `json:"played_mbps,omitempty"`
+	BitrateLoss float64 `json:"bitrate_loss,omitempty"`
 	// Efficiency is the delivered segments over the roofline; on physical disks, the played ones.
 	Efficiency float64 `json:"efficiency"`
 	// SpareUse is the part of the capacity left by playback that background work used while copies were pending.
@@ -74,6 +78,8 @@ func (w *Window) evaluate(r *Report) {
 		Seeks: counts.Seek.Count(), SeekP99Seconds: convertToSeconds(seek),
 		StalledShare: divide(counts.StalledViewers+counts.DrainedViewers, counts.Viewers),
 		StallRatio:   divide(counts.StallSeconds, counts.ViewingSeconds),
+		PlayedMbps:   divide(counts.PlayedMegabits, counts.LadderSeconds),
+		BitrateLoss:  divide(counts.IntendedMegabits-counts.PlayedMegabits, counts.IntendedMegabits),
 		MeanViewers:  counts.ViewingSeconds / seconds,
 		Efficiency:   float64(counts.SegmentLatency.Count()) / seconds / roofline,
 	}
@@ -91,6 +97,7 @@ func (w *Window) evaluate(r *Report) {
 	}
 	if limit := cmp.Or(w.Limits.Delay, defaultDelayLimit); !w.Limits.AdmittedOnly {
 		failIf(startup > limit, "p99 startup %s > %v (%d of %d late)", formatDelay(startup), limit, counts.Startup.CountAbove(limit), summary.Starts)
+		failIf(summary.BitrateLoss > maxBitrateLoss, "players lost %.1f%% of their bitrate > 1%%", 100*summary.BitrateLoss)
 		failIf(seek > limit, "p99 seek %s > %v (%d of %d late)", formatDelay(seek), limit, counts.Seek.CountAbove(limit), summary.Seeks)
 	}
 	if w.Limits.StallRatio == 0 {

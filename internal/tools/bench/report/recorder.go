@@ -184,6 +184,19 @@ func (v *Viewer) RecordViewing(start, end time.Duration) {
 	}
 }
 
+// RecordBitrate records that the viewer plays a rung of playedMbps from start to end, and would play
+// one of intendedMbps if all responses were fast.
+func (v *Viewer) RecordBitrate(start, end time.Duration, playedMbps, intendedMbps float64) {
+	v.recorder.mutex.Lock()
+	defer v.recorder.mutex.Unlock()
+	for index, seconds := range v.listWindows(start, end) {
+		counts := &v.recorder.report.Windows[index].Counts
+		counts.LadderSeconds += seconds
+		counts.PlayedMegabits += playedMbps * seconds
+		counts.IntendedMegabits += intendedMbps * seconds
+	}
+}
+
 // RecordStall records that playback was stopped from start to end, by a segment that was requested with buffered left to play.
 func (v *Viewer) RecordStall(start, end, buffered time.Duration) {
 	v.recorder.mutex.Lock()

@@ -86,6 +86,11 @@ type Counts struct {
 	// ViewingSeconds includes StallSeconds.
 	ViewingSeconds float64 `json:"viewing_seconds"`
 	StallSeconds   float64 `json:"stall_seconds"`
+	// PlayedMegabits is the unscaled video of LadderSeconds of playback. IntendedMegabits is what
+	// the players would have chosen if all responses were fast.
+	LadderSeconds    float64 `json:"ladder_seconds,omitempty"`
+	PlayedMegabits   float64 `json:"played_megabits,omitempty"`
+	IntendedMegabits float64 `json:"intended_megabits,omitempty"`
 }
 
 func (c *Counts) merge(other Counts) {
@@ -100,6 +105,9 @@ func (c *Counts) merge(other Counts) {
 	c.MaxStalledBufferSeconds = max(c.MaxStalledBufferSeconds, other.MaxStalledBufferSeconds)
 	c.ViewingSeconds += other.ViewingSeconds
 	c.StallSeconds += other.StallSeconds
+	c.LadderSeconds += other.LadderSeconds
+	c.PlayedMegabits += other.PlayedMegabits
+	c.IntendedMegabits += other.IntendedMegabits
 }
 
 // Second is one row of the timeline.

@@ -35,6 +35,9 @@ func (r *Report) FormatLine() string {
 	if r.DiskCount > 0 {
 		line += fmt.Sprintf(" viewers_per_disk=%.1f", r.getQuotedSummary().ViewersPerDisk)
 	}
+	if loss := r.Windows[0].Summary.BitrateLoss; loss > 0 {
+		line += fmt.Sprintf(" bitrate_loss=%.2f%%", 100*loss)
+	}
 	if len(r.Ejections) > 0 {
 		line += fmt.Sprintf(" ejections=%d", len(r.Ejections))
 	}
@@ -64,6 +67,11 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 	fmt.Fprintf(output, "\nRoofline:   %.0f segments/s; shards %d of %d\n", r.Roofline, len(r.Shards), r.ShardCount)
 	fmt.Fprintf(output, "Segments:   %d verified, %d incorrect; latency p50 %s, p99 %s, p99.9 %s; buffer loss %.4f s/s\n", latency.Count(), r.WrongSegments,
 		formatDelay(latency.Quantile(0.5)), formatDelay(latency.Quantile(0.99)), formatDelay(latency.Quantile(0.999)), r.computeDeficitGrowth())
+	for index, window := range r.Windows {
+		if summary := &window.Summary; index == 0 && summary.PlayedMbps > 0 || summary.BitrateLoss > 0 {
+			fmt.Fprintf(output, "Bitrate:    %.2f Mbit/s of video played in %s; adaptive players gave up %.2f%%\n", summary.PlayedMbps, window.Name, 100*summary.BitrateLoss)
+		}
+	}
 	if r.DiskCount > 0 {
 		r.writeDisks(output)
 	}

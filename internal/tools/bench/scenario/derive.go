@@ -38,7 +38,7 @@ func (s *Scenario) ListInjections() []api.Injection {
 			injections = append(injections, api.Injection{
 				Channels: group.Channels, ShiftMS: meanMS * group.ShiftFraction, ExpMeanMS: meanMS * (1 - group.ShiftFraction),
 				HiccupProbability: group.HiccupProbability, HiccupMS: 1000 * group.Hiccup.Seconds(),
-				BytesPerSecond: float64(s.ScaleBytes(group.BytesPerSecond)), SeekMS: 1000 * group.Seek.Seconds(),
+				BytesPerSecond: float64(s.ScaleBytes(group.BytesPerSecond)), SeekMS: 1000 * group.Seek.Seconds(), InnerRateRatio: group.InnerRateRatio,
 				FlashShiftMS: 1000 * group.FlashLatency.Seconds(), FlashBytesPerSecond: float64(s.ScaleBytes(group.FlashBytesPerSecond)),
 				HiccupPeriodMS: 1000 * group.HiccupPeriod.Seconds(), OpenOperations: group.OpenOperations, MetadataByteScale: s.MetadataByteScale,
 				LimitOperationsPerSecond: group.LimitOperationsPerSecond, LimitBytesPerSecond: float64(s.ScaleBytes(group.LimitBytesPerSecond)), BurstSeconds: group.Burst.Seconds(),

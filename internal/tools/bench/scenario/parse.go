@@ -65,7 +65,7 @@ func readLayers(path string, depth int) (layers [][]byte, err error) {
 func Parse(layers ...[]byte) (*Scenario, error) {
 	parsed := &Scenario{
 		Seed: 1, ByteScale: 1, Preroll: 5 * time.Second, Warmup: DefaultBuffer, Duration: 45 * time.Second,
-		Cluster: Cluster{Policy: "full", Gateways: 2, ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction, AdmissionReserve: planner.DefaultConfig.AdmissionReserve},
+		Cluster: Cluster{Policy: "full", Gateways: 2, FileSystem: "ext4", ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction, AdmissionReserve: planner.DefaultConfig.AdmissionReserve},
 		Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
 	}
 	for _, text := range layers {

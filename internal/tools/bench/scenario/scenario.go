@@ -74,6 +74,10 @@ type Cluster struct {
 	ExtraCopyFraction float64 `yaml:"extra_copy_fraction"`
 	// AdmissionReserve is the controllers' --admission-reserve.
 	AdmissionReserve float64 `yaml:"admission_reserve"`
+	// Fill, unless it is 0, gives each storage node a FileSystem of its own, on a loop device. The
+	// library's fragments take this fraction of their space.
+	Fill       float64 `yaml:"fill"`
+	FileSystem string  `yaml:"file_system"`
 	// NoInjection means that Fleet describes the real disks of a running cluster.
 	NoInjection bool                      `yaml:"no_injection"`
 	Flags       map[cluster.Role][]string `yaml:"flags"`
@@ -102,7 +106,9 @@ type ServerGroup struct {
 	// that depends on the order of operations.
 	BytesPerSecond bytesize.Size `yaml:"bytes_per_second"`
 	Seek           time.Duration `yaml:"seek"`
-	// DiskBytes is the size of each disk. Only `vodstore plan` uses it.
+	// InnerRateRatio is the transfer rate of the innermost zone over that of the outermost; 0 means no zones.
+	InnerRateRatio float64 `yaml:"inner_rate_ratio"`
+	// DiskBytes is the size of each disk for `vodstore plan`. With Cluster.Fill, a trial uses the ratios of the sizes.
 	DiskBytes bytesize.Size `yaml:"disk_bytes"`
 	// OpenOperations is the number of random accesses that opening a file costs.
 	OpenOperations int `yaml:"open_operations"`
@@ -165,6 +171,8 @@ type Sample struct {
 	Of     int     `yaml:"of"`
 	Stride float64 `yaml:"stride"`
 	Head   int     `yaml:"head"`
+	// Skip is the number of top ranks that get no starts, because a CDN serves them wholly.
+	Skip int `yaml:"skip"`
 }
 
 // VideoGroup is a set of videos with Zipf popularity. Weight is its relative share of the starts.
@@ -203,7 +211,18 @@ type Player struct {
 	// whose audio and video renditions are slices of one stored object.
 	SeparateAudio bool          `yaml:"separate_audio"`
 	AudioDelay    time.Duration `yaml:"audio_delay"`
+	// Adaptation names the real player whose rules lower the rung when responses are slow. With
+	// CMSD, the player also obeys the maximum bitrate in a response's CMSD-Dynamic header.
+	Adaptation string `yaml:"adaptation"`
+	CMSD       bool   `yaml:"cmsd"`
 }
+
+// The values of Player.Adaptation.
+const (
+	AdaptationHLSJS  = "hls.js"
+	AdaptationShaka  = "shaka"
+	AdaptationDashJS = "dash.js"
+)
 
 // Behavior describes what viewers do.
 type Behavior struct {

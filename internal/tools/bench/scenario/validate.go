@@ -76,6 +76,8 @@ func (s *Scenario) validateRoofline() error {
 		checkRange(&p, key+"burst", group.Burst, 0, maxDuration)
 		p.require(group.OpenOperations == 0 && group.LimitOperationsPerSecond == 0 && group.LimitBytesPerSecond == 0 || s.HasPhysicalDisks(),
 			"%sopen_operations and the rate limits need bytes_per_second", key)
+		checkRange(&p, key+"inner_rate_ratio", group.InnerRateRatio, 0, 1)
+		p.require(group.InnerRateRatio == 0 || s.HasPhysicalDisks(), "%sinner_rate_ratio needs bytes_per_second", key)
 		p.require(group.Seek == 0 || s.HasPhysicalDisks(), "%sseek needs bytes_per_second", key)
 	}
 	checkRange(&p, "the number of servers in fleet", serverCount, video.TotalFragments, maxServerCount)
@@ -100,6 +102,8 @@ func (s *Scenario) Validate() error {
 	checkRange(&p, "cluster.gateway_memory_share", s.Cluster.GatewayMemoryShare, 0, 1)
 	checkRange(&p, "cluster.extra_copy_fraction", s.Cluster.ExtraCopyFraction, 0, 10)
 	checkRange(&p, "cluster.admission_reserve", s.Cluster.AdmissionReserve, 0, 0.9)
+	checkRange(&p, "cluster.fill", cmp.Or(s.Cluster.Fill, 0.1), 0.1, 0.95)
+	p.require(s.Cluster.FileSystem == "ext4" || s.Cluster.FileSystem == "xfs", "cluster.file_system is %q, expected ext4 or xfs", s.Cluster.FileSystem)
 	p.require(!s.WaitForReplicas || s.HasPhysicalDisks(), "wait_for_replicas needs a fleet with bytes_per_second")
 	if _, err := policy.Parse(s.Cluster.Policy); err != nil {
 		p = append(p, err)
@@ -140,7 +144,8 @@ func (s *Scenario) validateCatalog(p *problems) {
 		}
 		if sample := group.Sample; sample != nil {
 			checkRange(p, key+"sample.head", sample.Head, 0, group.Videos-1)
-			checkRange(p, key+"sample.stride", sample.Stride, 1, float64(sample.Of)/float64(group.Videos))
+			checkRange(p, key+"sample.skip", sample.Skip, 0, sample.Of)
+			checkRange(p, key+"sample.stride", sample.Stride, 1, float64(sample.Of-sample.Skip)/float64(group.Videos))
 		}
 		checkRange(p, key+"zipf", group.Zipf, 0, 10)
 		checkRange(p, key+"weight", group.Weight, 1e-6, 1e6)
@@ -168,6 +173,10 @@ func (s *Scenario) validateAudience(p *problems) {
 		checkRange(p, key+"weight", player.Weight, 1e-6, 1e6)
 		checkRange(p, key+"buffer", player.Buffer, 2*video.SegmentDuration, maxDuration)
 		checkRange(p, key+"audio_delay", player.AudioDelay, 0, time.Second)
+		adaptations := []string{AdaptationHLSJS, AdaptationShaka, AdaptationDashJS}
+		p.require(player.Adaptation == "" || slices.Contains(adaptations, player.Adaptation), "%sadaptation is %q, expected one of %v", key, player.Adaptation, adaptations)
+		p.require(player.Adaptation == "" || s.Catalog.Ladder != nil, "%sadaptation needs catalog.ladder", key)
+		p.require(!player.CMSD || player.Adaptation != "", "%scmsd needs adaptation", key)
 	}
 	checkRange(p, "behavior.resume_probability", s.Behavior.ResumeProbability, 0, 1)
 	checkRange(p, "behavior.leave_probability", s.Behavior.LeaveProbability, 0, 1)
@@ -228,6 +237,7 @@ func (s *Scenario) validateEvents(p *problems) {
 		isStorage := role == string(cluster.RoleStorage) || slices.Contains(storageTargets, fault.Target)
 		p.require(isStorage || slices.Contains(roles, cluster.Role(role)), "%starget is %q, expected a role, a node's name or one of %v", key, fault.Target, storageTargets)
 		p.require(isStorage || fault.Action == ActionPause || fault.Action == ActionKill || fault.Action == ActionRestart, "%saction %q applies to storage nodes, but the target is %q", key, fault.Action, fault.Target)
+		p.require(fault.Action != ActionWipe || s.Cluster.Fill == 0, "%saction %q cannot be combined with cluster.fill", key, fault.Action)
 		if fault.Action == ActionSlow {
 			checkRange(p, key+"factor", fault.Factor, 1, 1000)
 		}

@@ -69,7 +69,10 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 		if !session.Resident && !a.sleepUntil(ctx, session.Arrival) {
 			break
 		}
-		current := &viewer{Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere), rung: session.Rung}
+		current := &viewer{
+			Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere),
+			rung: session.Rung, intendedRung: session.Rung, adaptation: newAdaptation(session), linkDelay: session.TransferTime,
+		}
 		current.random = rand.New(rand.NewPCG(uint64(index), uint64(session.Arrival)))
 		current.selectRandomGateway()
 		group.Go(func() { current.watch(ctx) })

@@ -35,32 +35,40 @@ func (v *viewer) recordError(ctx context.Context, err error) {
 	v.Recorder.RecordError(v.Clock.Now(), err.Error())
 }
 
-// get reads at most maxBytes+1 bytes of path into body, and returns the path after redirects.
-func (a *Audience) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, body *bytes.Buffer) (string, error) {
+// responseHead is what precedes the body of a response.
+type responseHead struct {
+	finalPath  string // after redirects
+	cmsd       string
+	receivedAt time.Duration
+}
+
+// get reads at most maxBytes+1 bytes of path into body.
+func (a *Audience) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, body *bytes.Buffer) (head responseHead, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+path, nil)
 	if err != nil {
-		return "", err
+		return head, err
 	}
 	maps.Copy(request.Header, header)
 	response, err := a.httpClient.Do(request)
 	if err != nil {
-		return "", err
+		return head, err
 	}
 	defer response.Body.Close()
+	head = responseHead{response.Request.URL.Path, response.Header.Get("CMSD-Dynamic"), a.Clock.Now()}
 	body.Reset()
 	if _, err := body.ReadFrom(io.LimitReader(response.Body, int64(maxBytes)+1)); err != nil {
-		return "", err
+		return head, err
 	}
 	switch response.StatusCode {
 	case http.StatusOK, http.StatusNoContent:
-		return response.Request.URL.Path, nil
+		return head, nil
 	case http.StatusServiceUnavailable:
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-		return "", &refusalError{max(retryDelay, time.Duration(seconds)*time.Second)}
+		return head, &refusalError{max(retryDelay, time.Duration(seconds)*time.Second)}
 	default:
-		return "", fmt.Errorf("HTTP %d", response.StatusCode)
+		return head, fmt.Errorf("HTTP %d", response.StatusCode)
 	}
 }
 
@@ -95,8 +103,9 @@ func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway s
 
 func (v *viewer) fetchPlaylist(ctx context.Context, path string, isStart bool) (body []byte, finalPath string, err error) {
 	var buffer bytes.Buffer
-	err = v.retry(ctx, isStart, func(gateway string) (err error) {
-		finalPath, err = v.get(ctx, gateway, path, nil, maxPlaylistBytes, &buffer)
+	err = v.retry(ctx, isStart, func(gateway string) error {
+		head, err := v.get(ctx, gateway, path, nil, maxPlaylistBytes, &buffer)
+		finalPath = head.finalPath
 		return err
 	})
 	return buffer.Bytes(), finalPath, err

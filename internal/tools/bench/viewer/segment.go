@@ -37,8 +37,12 @@ func newSharedCache(s *scenario.Scenario) *otter.Cache[segmentKey, struct{}] {
 func (v *viewer) fetchSegment(ctx context.Context, index int, buffered time.Duration) bool {
 	bufferEnd := v.Clock.Now() + buffered
 	if v.session.Video.IsLadder() {
-		v.rung = v.session.SelectRung(v.Scenario, v.random, v.rung, v.requestCount, v.Clock.Now())
-		v.requestCount++
+		v.intendedRung = v.session.SelectRung(v.Scenario, v.random, v.intendedRung, v.requestCount, v.Clock.Now())
+		if v.requestCount++; v.adaptation == nil {
+			v.rung = v.intendedRung
+		} else {
+			v.rung = v.adaptation.selectRung(v.intendedRung, v.rung, buffered, v.Clock.Now())
+		}
 	} else if !v.session.Player.SeparateAudio {
 		return v.fetchTrack(ctx, &v.tracks[0], index, bufferEnd, "av")
 	}
@@ -77,14 +81,16 @@ func formatCMCD(buffered time.Duration, objectType string) string {
 
 // fetchFile gets one segment of one track from the shared cache or from a gateway.
 func (v *viewer) fetchFile(ctx context.Context, track *track, index int, bufferEnd time.Duration, objectType string) bool {
-	key := segmentKey{track.rendition, index}
-	return v.retry(ctx, false, func(gateway string) error {
+	var head responseHead
+	key, requestedAt := segmentKey{track.rendition, index}, v.Clock.Now()
+	err := v.retry(ctx, false, func(gateway string) (err error) {
 		path := track.getSegmentPath(index)
 		if !v.session.Player.NoCMCD {
 			path += formatCMCD(bufferEnd-v.Clock.Now(), objectType)
 		}
 		if v.sharedCache == nil {
-			return v.fetchAndVerify(ctx, gateway, path, key)
+			head, err = v.fetchAndVerify(ctx, gateway, path, key)
+			return err
 		}
 		if v.Scenario.SharedCache.Authorize {
 			if _, err := v.get(ctx, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, new(bytes.Buffer)); err != nil {
@@ -92,14 +98,26 @@ func (v *viewer) fetchFile(ctx context.Context, track *track, index int, bufferE
 			}
 		}
 		if _, isHit := v.sharedCache.GetIfPresent(key); isHit {
+			head = responseHead{receivedAt: v.Clock.Now()}
 			return nil
 		}
-		err := v.fetchAndVerify(ctx, gateway, path, key)
-		if err == nil {
+		if head, err = v.fetchAndVerify(ctx, gateway, path, key); err == nil {
 			v.sharedCache.Set(key, struct{}{})
 		}
 		return err
-	}) == nil
+	})
+	if err == nil && v.adaptation != nil && objectType == "v" {
+		v.observeDownload(track.rendition.SegmentBytes, head, requestedAt)
+	}
+	return err == nil
+}
+
+// observeDownload tells an adaptive player how long a segment would have taken over its link.
+func (v *viewer) observeDownload(byteCount int, head responseHead, requestedAt time.Duration) {
+	bodyTime := v.Clock.Now() - head.receivedAt
+	linkTime := v.session.TransferTime * time.Duration(byteCount) / time.Duration(v.session.Video.Renditions[v.session.Rung].SegmentBytes)
+	v.linkDelay = max(0, linkTime-bodyTime)
+	v.adaptation.addDownload(byteCount, head.receivedAt-requestedAt, bodyTime+v.linkDelay, head.cmsd)
 }
 
 type segmentBuffers struct {
@@ -107,19 +125,20 @@ type segmentBuffers struct {
 	expected []byte
 }
 
-func (v *viewer) fetchAndVerify(ctx context.Context, gateway, path string, key segmentKey) error {
+func (v *viewer) fetchAndVerify(ctx context.Context, gateway, path string, key segmentKey) (responseHead, error) {
 	buffers, _ := v.buffers.Get().(*segmentBuffers)
 	if buffers == nil {
 		buffers = &segmentBuffers{}
 	}
 	defer v.buffers.Put(buffers)
-	if _, err := v.get(ctx, gateway, path, nil, key.rendition.GetSize(key.index), &buffers.received); err != nil {
-		return err
+	head, err := v.get(ctx, gateway, path, nil, key.rendition.GetSize(key.index), &buffers.received)
+	if err != nil {
+		return head, err
 	}
 	if buffers.expected = key.rendition.GenerateSegment(buffers.expected, key.index); !bytes.Equal(buffers.received.Bytes(), buffers.expected) {
 		v.Recorder.RecordWrongSegment()
-		return errWrongBytes
+		return head, errWrongBytes
 	}
 	v.Recorder.RecordBytes(v.Clock.Now(), len(buffers.expected))
-	return nil
+	return head, nil
 }

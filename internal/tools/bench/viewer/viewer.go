@@ -30,6 +30,11 @@ type viewer struct {
 	gatewayIndex       atomic.Uint32
 	random             *rand.Rand // for the rung switches
 	rung, requestCount int
+	// intendedRung is what the screen and the link call for. Only adaptation makes rung lower.
+	intendedRung int
+	adaptation   *adaptation // nil for a player that ignores slow responses
+	// linkDelay is the time for which the latest segment still occupies the viewer's link.
+	linkDelay time.Duration
 }
 
 func (v *viewer) watch(ctx context.Context) {
@@ -117,12 +122,20 @@ func (v *viewer) fetchFirstSegment(ctx context.Context, span workload.Span, bega
 	now := v.Clock.Now()
 	if playing {
 		v.record.RecordSegment(now, now-requestTime, -1)
+		v.recordBitrate(now, now+span.Watch)
 	}
 	if now > began+maxWait {
 		v.record.RecordViewing(began+maxWait, now)
 		v.record.RecordStall(began+maxWait, now, 0)
 	}
 	return now, playing
+}
+
+// recordBitrate records the latest segment of a ladder, which plays from start unless the span ends first.
+func (v *viewer) recordBitrate(start, spanEnd time.Duration) {
+	if bitrates := v.Scenario.Catalog.Bitrates; v.session.Video.IsLadder() && start < spanEnd {
+		v.record.RecordBitrate(start, min(start+video.SegmentDuration, spanEnd), bitrates[v.rung].Mbps, bitrates[v.intendedRung].Mbps)
+	}
 }
 
 // playSpan keeps the buffer full until the span has been watched. playStart is the time at which
@@ -135,7 +148,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung) - video.SegmentDuration
 		fullLevel := min(refillLevel, scenario.DefaultBuffer-video.SegmentDuration)
 		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
-		dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime)
+		dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.linkDelay)
 		if len(span.Pauses) > 0 && playStart+span.Pauses[0].After <= min(dueTime, bufferEnd) {
 			if !v.sleepUntil(ctx, playStart+span.Pauses[0].After) {
 				break
@@ -173,6 +186,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 			deficit = max(0, fullLevel-(bufferEnd-now))
 		}
 		v.record.RecordSegment(now, now-requestTime, deficit)
+		v.recordBitrate(max(now, bufferEnd), playStart+span.Watch)
 		fetchedCount++
 	}
 	playing := v.sleepUntil(ctx, playStart+span.Watch)

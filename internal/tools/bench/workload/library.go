@@ -26,7 +26,7 @@ func (w *Workload) assignWeights(groupIndex int) {
 	if sample == nil {
 		return
 	}
-	tail, first, last := videos[sample.Head:], float64(sample.Head)*sample.Stride+0.5, float64(sample.Of)+0.5
+	tail, first, last := videos[sample.Head:], float64(sample.Skip)+float64(sample.Head)*sample.Stride+0.5, float64(sample.Of)+0.5
 	// findRank inverts the integral of rank^-Zipf from first.
 	findRank := func(index int) float64 {
 		fraction, power := float64(index)/float64(len(tail)), 1-group.Zipf

@@ -71,7 +71,9 @@ func newPopularity(group scenario.VideoGroup) distribution {
 	if sample == nil {
 		return newDistribution(group.Videos, func(rank int) float64 { return math.Pow(float64(rank+1), -group.Zipf) })
 	}
-	sumHead := func(videoCount int) float64 { return SumZipfWeights(float64(videoCount)*sample.Stride, group.Zipf) }
+	sumHead := func(videoCount int) float64 {
+		return SumZipfWeights(float64(sample.Skip)+float64(videoCount)*sample.Stride, group.Zipf)
+	}
 	tailWeight := (SumZipfWeights(float64(sample.Of), group.Zipf) - sumHead(sample.Head)) / float64(group.Videos-sample.Head)
 	return newDistribution(group.Videos, func(rank int) float64 {
 		if rank < sample.Head {

@@ -1,0 +1,119 @@
+package viewer
+
+import (
+	"math"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+)
+
+// movingAverage is an exponentially weighted mean. halfLife has the unit of the weights.
+type movingAverage struct{ halfLife, sum, weight float64 }
+
+func (a *movingAverage) addSample(value, weight float64) {
+	kept := math.Exp2(-weight / a.halfLife)
+	a.sum, a.weight = kept*a.sum+(1-kept)*value, kept*a.weight+1-kept
+}
+
+func (a *movingAverage) getMean() float64 { return a.sum / max(a.weight, 1e-9) }
+
+// adaptation lowers a player's rung as hls.js 1.7, Shaka Player 5.3 or dash.js 5.3 does with its default
+// settings. journal/adaptive-players.md compares them. Rates are in scaled bits per second.
+type adaptation struct {
+	session *workload.Session
+	// fast and slow average the throughput, weighted by the download time.
+	fast, slow, latency movingAverage
+	maxBitrate          float64 // from CMSD
+	// Shaka keeps its limitRung until nextChoiceAt.
+	limitRung    int
+	nextChoiceAt time.Duration
+	usesBuffer   bool // dash.js
+}
+
+// newAdaptation returns nil for a player that does not adapt.
+func newAdaptation(session *workload.Session) *adaptation {
+	halfLives, isAdaptive := map[string][2]float64{
+		scenario.AdaptationHLSJS: {3, 9}, scenario.AdaptationShaka: {2, 5}, scenario.AdaptationDashJS: {2, 5.3},
+	}[session.Player.Adaptation]
+	if !isAdaptive {
+		return nil
+	}
+	return &adaptation{
+		session: session, maxBitrate: math.Inf(1), nextChoiceAt: math.MinInt64,
+		fast: movingAverage{halfLife: halfLives[0]}, slow: movingAverage{halfLife: halfLives[1]}, latency: movingAverage{halfLife: halfLives[1]},
+	}
+}
+
+var cmsdMaxBitrate = regexp.MustCompile(`;\s*mb=(\d+)`)
+
+// addDownload takes a video segment's time to the response header, and the time of its body.
+func (a *adaptation) addDownload(byteCount int, latency, bodyTime time.Duration, cmsd string) {
+	seconds := max(bodyTime, time.Millisecond).Seconds()
+	if a.session.Player.Adaptation == scenario.AdaptationHLSJS {
+		// It almost ignores long latencies, and counts their excess as transfer.
+		a.latency.addSample(latency.Seconds(), math.Sqrt2*math.Exp(-latency.Seconds()*latency.Seconds()/2))
+		seconds += max(0, latency.Seconds()-a.latency.getMean())
+	}
+	a.fast.addSample(8*float64(byteCount)/seconds, seconds)
+	a.slow.addSample(8*float64(byteCount)/seconds, seconds)
+	a.maxBitrate = math.Inf(1)
+	if match := cmsdMaxBitrate.FindStringSubmatch(cmsd); a.session.Player.CMSD && match != nil {
+		kbps, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only digits.
+		a.maxBitrate = 1000 * kbps
+	}
+}
+
+// findRung returns the highest rung whose bitrate is at most maxBitrate, or else the lowest one.
+func (a *adaptation) findRung(maxBitrate float64) int {
+	renditions := a.session.Video.Renditions
+	rung := len(renditions) - 2 // The last is the audio.
+	for rung > 0 && 8*float64(renditions[rung].SegmentBytes)/video.SegmentSeconds > maxBitrate {
+		rung--
+	}
+	return rung
+}
+
+// selectRung returns the rung of the next request, which is at most intendedRung.
+func (a *adaptation) selectRung(intendedRung, currentRung int, buffered, now time.Duration) int {
+	if a.fast.weight == 0 {
+		return intendedRung
+	}
+	throughput := min(a.fast.getMean(), a.slow.getMean())
+	switch a.session.Player.Adaptation {
+	case scenario.AdaptationHLSJS:
+		a.limitRung = a.selectHLSJSRung(throughput, currentRung, buffered)
+	case scenario.AdaptationDashJS:
+		a.limitRung = a.selectDashJSRung(throughput, currentRung, buffered)
+	case scenario.AdaptationShaka:
+		const switchInterval = 8 * time.Second
+		if now >= a.nextChoiceAt {
+			a.limitRung, a.nextChoiceAt = a.findRung(0.95*throughput), now+switchInterval
+		}
+	}
+	return min(intendedRung, a.limitRung, a.findRung(a.maxBitrate))
+}
+
+// selectHLSJSRung also requires that the segment arrives before the buffer is empty, or else one segment later.
+func (a *adaptation) selectHLSJSRung(throughput float64, currentRung int, buffered time.Duration) (rung int) {
+	for _, allowedStall := range []time.Duration{0, video.SegmentDuration} {
+		usable := throughput * min(1, ((buffered+allowedStall).Seconds()-a.latency.getMean())/video.SegmentSeconds)
+		if rung = max(a.findRung(0.7*usable), min(currentRung, a.findRung(0.95*usable))); rung > 0 {
+			break
+		}
+	}
+	return rung
+}
+
+// selectDashJSRung follows the throughput while the buffer is short. With a long one, BOLA keeps the rung.
+func (a *adaptation) selectDashJSRung(throughput float64, currentRung int, buffered time.Duration) int {
+	const hybridSwitchBuffer = 12 * time.Second
+	rung := a.findRung(0.9 * throughput)
+	if a.usesBuffer = buffered >= hybridSwitchBuffer || a.usesBuffer && buffered >= hybridSwitchBuffer/2; a.usesBuffer {
+		rung = max(rung, currentRung)
+	}
+	return min(rung, a.findRung(0.7*0.9*throughput*max(1, buffered.Seconds()/video.SegmentSeconds)))
+}
