@@ -64,6 +64,13 @@ func (n *network) isolate(member int) {
 	n.changed.Broadcast()
 }
 
+// openControlPorts exempts the control connections from isolation.
+func (n *network) openControlPorts() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isControlOpen = true
+}
+
 // route is the proxy of one member's connections to one port of another member.
 type route struct {
 	network        *network

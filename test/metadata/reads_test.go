@@ -33,7 +33,7 @@ func TestIsolatedFollowerAnswersNoStaleRead(t *testing.T) {
 	g := newMemberGroup(t, 3, 1)
 	g.flags = []string{"--election-timeout", "4s"} // the follower must keep its leader
 	network := newNetwork(g)
-	network.isControlOpen = true
+	network.openControlPorts()
 	g.startAndWait(g.listAll()...)
 	follower := (g.findLeader() + 1) % 3
 	member := pb.NewKVClient(g.connectToShard(follower, 0))
@@ -67,7 +67,7 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	t.Parallel()
 	g := newMemberGroup(t, 3, 1)
 	network := newNetwork(g)
-	network.isControlOpen = true
+	network.openControlPorts()
 	g.startAndWait(g.listAll()...)
 	leader := g.findLeader()
 	member := pb.NewKVClient(g.connectToShard(leader, 0))
@@ -87,7 +87,7 @@ func TestMemberIsReadyOnlyAfterCatchingUp(t *testing.T) {
 	const returning = 2
 	g := newMemberGroup(t, 3, 1)
 	network := newNetwork(g)
-	network.isControlOpen = true
+	network.openControlPorts()
 	g.startAndWait(g.listAll()...)
 	g.kill(returning)
 	network.isolate(returning)
