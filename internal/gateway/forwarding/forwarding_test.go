@@ -220,3 +220,14 @@ func TestTokenContainsTheBalancerKey(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRequestAfterTheReturnOfAnOwnerReachesIt(t *testing.T) {
+	gateways, streamID := startGateways(t, 2)
+	gateways[0].intercept.Store(new(http.HandlerFunc(http.NotFound)))
+	owner := gateways[1].findOwner(streamID)
+	require.False(t, owner.checkLiveness())
+	gateways[0].intercept.Store(nil)
+	require.Eventually(t, owner.isUp, 10*retryInterval, 10*time.Millisecond, "no heartbeat was sent without a request")
+	gateways[1].condition.Store(uint32(MetadataUnreachable))
+	require.Equal(t, "0", gateways[1].get(t, streamID))
+}

@@ -68,13 +68,13 @@ func (f *Forwarder) findOwner(streamID uint64) (owner *peer) {
 	if starterID == f.id {
 		return nil
 	}
-	if starter := peers[starterID]; starter != nil && starter.pollAvailability() {
+	if starter := peers[starterID]; starter != nil && starter.isUp() {
 		return starter
 	}
 	key := binary.BigEndian.AppendUint64(nil, streamID)
 	highest := xxh3.HashSeed(key, uint64(f.id))
 	for id, candidate := range peers {
-		if score := xxh3.HashSeed(key, uint64(id)); score > highest && candidate.pollAvailability() {
+		if score := xxh3.HashSeed(key, uint64(id)); score > highest && candidate.isUp() {
 			owner, highest = candidate, score
 		}
 	}

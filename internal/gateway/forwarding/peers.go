@@ -12,11 +12,11 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// heartbeatProcedure succeeds on a gateway that accepts forwarded requests. v0.5.0 does not have it.
+// heartbeatProcedure succeeds on a gateway that accepts forwarded requests.
 const heartbeatProcedure control.Procedure[control.Empty, control.Empty] = "/vodstore.v1.Gateway/ForwardingHeartbeat"
 
 // A paused owner delays a request by silenceThreshold plus heartbeatTimeout, which is half of the
-// limit for a seek. Gateways that answer each other, or have no requests, exchange no heartbeats.
+// limit for a seek. Running gateways that answer each other, or have no requests, exchange no heartbeats.
 const (
 	silenceThreshold = 400 * time.Millisecond
 	heartbeatTimeout = 600 * time.Millisecond
@@ -31,13 +31,14 @@ const (
 // peer is another gateway. It is up until a heartbeat fails, and again from its next answer.
 type peer struct {
 	forwarder  *Forwarder
+	id         gatewayID
 	address    string
 	heartbeat  singleflight.Group
 	handshakes *semaphore.Weighted
 
-	mutex                       sync.Mutex // guards the following fields, and is never held during a call
-	isDown                      bool
-	answeredAt, retryAt, slowAt time.Time
+	mutex                 sync.Mutex // guards the following fields, and is never held during a call
+	isDown, hasRetryTimer bool
+	answeredAt, slowAt    time.Time
 }
 
 // SetNodes replaces the known gateways. Calls must not overlap.
@@ -49,21 +50,27 @@ func (f *Forwarder) SetNodes(nodes []cluster.Node) {
 			continue
 		}
 		if peers[id] = previous[id]; peers[id] == nil || peers[id].address != node.Address {
-			peers[id] = &peer{forwarder: f, address: node.Address, handshakes: semaphore.NewWeighted(maxHandshakesPerPeer)}
+			peers[id] = &peer{forwarder: f, id: id, address: node.Address, handshakes: semaphore.NewWeighted(maxHandshakesPerPeer)}
 		}
 	}
 	f.peers.Store(&peers)
 }
 
-// pollAvailability reports whether the peer is up. If not, it looks for its return in the background.
-func (p *peer) pollAvailability() bool {
+func (p *peer) isUp() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isDown && time.Now().After(p.retryAt) {
-		p.retryAt = time.Now().Add(retryInterval)
-		go p.checkLiveness()
-	}
 	return !p.isDown
+}
+
+// retryHeartbeat looks for the return of a registered peer without waiting for a request, which may have no other gateway to turn to.
+func (p *peer) retryHeartbeat() {
+	p.mutex.Lock()
+	p.hasRetryTimer = false
+	isDown := p.isDown
+	p.mutex.Unlock()
+	if isDown && (*p.forwarder.peers.Load())[p.id] == p {
+		p.checkLiveness()
+	}
 }
 
 func (p *peer) recordAnswer() {
@@ -102,7 +109,10 @@ func (p *peer) checkLiveness() bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isDown = p.answeredAt.Before(since)
+	if p.isDown = p.answeredAt.Before(since); p.isDown && !p.hasRetryTimer {
+		p.hasRetryTimer = true
+		time.AfterFunc(retryInterval, p.retryHeartbeat)
+	}
 	return !p.isDown
 }
 
