@@ -34,7 +34,7 @@ const (
 )
 
 // premiereLoader tracks the premieres that are near. Each second it reads only the changes; a
-// periodic scan finds the others as they approach, and those that a gateway of v0.4 has announced.
+// periodic scan finds the others as they approach.
 type premiereLoader struct {
 	catalog *catalog.Leadership
 	logger  *slog.Logger
@@ -111,6 +111,9 @@ func (p *premiereLoader) scanPremieres(ctx context.Context, now time.Time) error
 	err := p.catalog.ScanPremieres(ctx, func(premiere video.Premiere) error {
 		entryCount++
 		delete(deleted, premiere.VideoID)
+		if isFirstScan := p.nextScanAt.IsZero(); isFirstScan { // The previous leader may have read its announcement without checking it.
+			p.announcedIDs[premiere.VideoID] = true
+		}
 		if p.track(premiere, now); getPremiereAge(premiere, now) > premiereRetention {
 			return p.catalog.DeletePremiereIfUnchanged(ctx, premiere)
 		}

@@ -24,8 +24,6 @@ func TestAbandonedAnnouncementIsRemovedAfterFailover(t *testing.T) {
 	require.NoError(t, loader.catalog.TakePremiereChanges(t.Context(), func(video.Premiere) {}))
 
 	require.NoError(t, loader.refresh(t.Context(), time.Now()))
-	if _, err = c.catalog.GetPremiere(t.Context(), "deleted"); err == nil {
-		t.Skip("known issue abandoned_announcement_keeps_premiere: the next leader does not check an announcement that was already read")
-	}
+	_, err = c.catalog.GetPremiere(t.Context(), "deleted")
 	require.ErrorIs(t, err, catalog.ErrNotFound)
 }
