@@ -155,6 +155,7 @@ paths:
     put:
       operationId: setPublicFiles
       summary: Replace the patterns of the current version's public files
+      description: A full list of hidden files gives 409.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
@@ -167,15 +168,16 @@ paths:
     parameters: [{$ref: "#/components/parameters/VideoID"}]
     post:
       operationId: hideFiles
-      summary: Hide files in the current and all retained versions
+      summary: Add the patterns to the video's list of hidden files
+      description: If a pattern matches no file, nothing is hidden and the status is 422. A full list gives 409.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IdempotencyChallenge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
       responses:
         "200":
-          description: The files that were public in some version. During a rebuild of the catalog they are hidden too, but the list is empty and unlisted is true. It is also true if the list omits the files of an unreadable version.
-          content: {application/json: {schema: {type: object, required: [hidden], properties: {hidden: {$ref: "#/components/schemas/UnreferencedFiles"}, unlisted: {type: boolean}}}}}
+          description: The files that were public in some version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HiddenFiles"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/videos/{id}/tracks:
@@ -654,6 +656,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: The cause.}
+        unmatched: {type: array, items: {type: string}, description: The patterns of a hide that match no file.}
         outcome_unknown: { type: boolean, description: "In the 409 for a repeated write: an earlier attempt may have taken effect, and its receipt is gone." }
         digest_mismatch: {type: boolean, description: Set in the 422 for an upload whose bytes do not have the declared digest.}
         deleted: {type: boolean, description: Set in the 404 for a video's record for at least 90 days after a delete of its ID.}
@@ -668,6 +671,7 @@ components:
         sha256: {type: string}
         duration_seconds: {type: number}
         segment_count: {type: integer}
+        source_name: {type: string, description: "The file's name, if the ID was derived from it and cannot spell it."}
         playback_path: {type: string, description: Signed and expiring; valid on every gateway.}
         playback_expires_at: {type: string, format: date-time}
         dash_path: {type: string, description: "The playback path for DASH players. Absent in lists, and without an MPD."}
@@ -726,17 +730,26 @@ components:
         - type: object
           properties:
             additive: {type: boolean, description: Publish the selected files and change no others.}
+            keep_hidden: {type: boolean, description: "With additive, publishes no file that is on the video's list of hidden files."}
             if_revision: {type: string, description: Answer 412 unless this is the revision of the listing. Send it with If-Match.}
     PublicFiles:
       type: object
       properties:
         revision: {type: string, description: Changes with the patterns of the version. It is 0 while they are those of the upload.}
         may_be_inherited: {type: boolean, description: A track edit may have copied the patterns. Files may then have been hidden even at revision 0.}
-        has_predecessor: {type: boolean, description: The version is not known to be the video's first.}
+        hidden_patterns: {type: array, items: {type: string}, description: "The video's list of hidden files, which applies to every version and to later uploads."}
+        hides_are_listed: {type: boolean, description: False if v0.7.0 may have hidden a file that is not on that list.}
         video_id: {type: string}
         version: {type: string}
         patterns: {type: array, items: {type: string}}
         unreferenced: {$ref: "#/components/schemas/UnreferencedFiles"}
+    HiddenFiles:
+      type: object
+      required: [hidden]
+      properties:
+        hidden: {$ref: "#/components/schemas/UnreferencedFiles"}
+        unlisted: {type: boolean, description: "The hide is in effect, but its files could not be listed or its patterns checked."}
+        stored_versions_only: {type: boolean, description: "A node still runs v0.7.0, so the hide does not apply to later uploads."}
     TrackList:
       type: object
       required: [video_id, version, tracks]
@@ -758,7 +771,7 @@ components:
               roles: {type: array, items: {type: string}}
     UnreferencedFiles:
       type: array
-      items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}}}
+      items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}, denied: {type: boolean, description: "The video's list of hidden files selects the path."}}}
     Link:
       type: object
       required: [path]

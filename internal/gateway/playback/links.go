@@ -49,17 +49,8 @@ func (s *Server) checkMP4Source(ctx context.Context, placement *video.Placement)
 	return err
 }
 
-// loadPublicFilesOfVersion returns catalog.ErrVersionNotFound for a removed version, whose successor may have the file.
-func (s *Server) loadPublicFilesOfVersion(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
-	patterns, err := s.Catalog.GetPatternsOfExistingVersion(ctx, reference)
-	if err != nil {
-		return nil, err
-	}
-	return video.ParseStoredPublicFiles(patterns)
-}
-
 func (s *Server) checkFileIsPublic(ctx context.Context, placement *video.Placement, filePath string) error {
-	public, err := s.loadPublicFilesOfVersion(ctx, placement.Reference())
+	public, err := s.Catalog.GetServedFiles(ctx, placement.Reference())
 	if err == nil && !public.Contains(filePath) {
 		err = api.NewProblem(http.StatusNotFound, "video %q has no public file %.200q", placement.ID, filePath)
 	}
@@ -85,7 +76,7 @@ func (s *Server) checkUnopenedFile(ctx context.Context, placement *video.Placeme
 	if unreferenced, _ := s.files.unreferenced.GetIfPresent(placement.Version); unreferenced[filePath] {
 		return nil
 	}
-	public, err := s.loadPublicFilesOfVersion(ctx, placement.Reference())
+	public, err := s.Catalog.GetServedFiles(ctx, placement.Reference())
 	if err == nil && !public.HasLiteral(filePath) {
 		_, _, err = s.openPackageFile(ctx, placement, filePath)
 	}
@@ -99,7 +90,7 @@ func (s *Server) checkReferencedFile(ctx context.Context, version *versions.Vers
 		return err
 	}
 	reference := version.GetPlacement().Reference()
-	public, err := s.loadPublicFilesOfVersion(ctx, reference)
+	public, err := s.Catalog.GetServedFiles(ctx, reference)
 	if err == nil && !public.HasLiteral(filePath) {
 		err = api.NewProblem(http.StatusNotFound, "video %q has no public file %.200q: a playlist references it, so only its exact path publishes it", reference.ID, filePath)
 	}
