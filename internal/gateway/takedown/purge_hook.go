@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -18,95 +19,80 @@ import (
 )
 
 const (
-	purgeDelay        = catalog.PurgeDelay
-	purgePollInterval = 2 * time.Second
+	purgePollInterval = time.Second
 	purgeTimeout      = 10 * time.Second
 	maxRetryDelay     = 5 * time.Minute
-	maxDeliveryCount  = 8
-	// maxClaimDuration is the time beyond which a successful claim counts as an outage of its shard.
-	maxClaimDuration = time.Second
+	// maxClaimCount bounds the notices of one shard that a gateway handles at a time.
+	maxClaimCount = 8
 )
 
 // PurgeHook posts each takedown to a URL, at least once. The notices are in the catalog, so any
-// gateway continues the retries of another (journal/edge-access.md).
+// gateway continues the retries of another (journal/purge-timers.md).
 type PurgeHook struct {
 	catalog   *catalog.Catalog
 	url       string
 	logger    *slog.Logger
 	onFailure func()
 	client    http.Client
-	outages   []shardOutage // by shard
-}
-
-// shardOutage is the last period in which a shard did not answer. A takedown may have committed at its end, with a notice that was due already.
-type shardOutage struct {
-	isOngoing bool
-	endedAt   time.Time
 }
 
 // NewPurgeHook also makes the takedowns of store write notices.
 func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, onFailure func()) *PurgeHook {
-	store.EnablePurgeNotices(purgeDelay)
+	store.EnablePurgeNotices(catalog.PurgeDelay)
 	return &PurgeHook{
-		catalog: store, url: url, logger: logger, onFailure: onFailure, outages: make([]shardOutage, store.ShardCount()),
+		catalog: store, url: url, logger: logger, onFailure: onFailure,
 		// A redirect would turn the POST into a GET, whose success means nothing.
 		client: http.Client{Timeout: purgeTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
 }
 
-// Run delivers notices until ctx ends.
+// Run delivers notices until ctx ends. The shards share nothing, so none delays another.
 func (h *PurgeHook) Run(ctx context.Context) {
-	for shardIndex := range h.outages {
-		h.outages[shardIndex].isOngoing = true // The gateway's start may have waited for the end of one.
+	var group sync.WaitGroup
+	for shardIndex := range h.catalog.ShardCount() {
+		slots := semaphore.NewWeighted(maxClaimCount)
+		group.Go(func() {
+			wait.Repeat(ctx, purgePollInterval, func() { h.claimDueNotices(ctx, shardIndex, slots, &group) })
+		})
 	}
-	wait.Repeat(ctx, purgePollInterval, func() { h.deliverDueNotices(ctx, h.catalog.Now) })
+	group.Wait()
 }
 
 func getRetryDelay(attemptCount int) time.Duration {
-	return min(time.Duration(attemptCount)*purgeTimeout, maxRetryDelay)
+	return min(time.Duration(max(attemptCount, 1))*purgeTimeout, maxRetryDelay)
 }
 
-// deliverDueNotices takes from the shards in turn, so that the backlog of one cannot delay the others.
-func (h *PurgeHook) deliverDueNotices(ctx context.Context, getTime func() time.Time) {
-	var group errgroup.Group
-	group.SetLimit(maxDeliveryCount)
-	for hasClaimed := true; hasClaimed; {
-		hasClaimed = false
-		for shardIndex := range h.catalog.ShardCount() {
-			if notice, mayBeEarly := h.claimNotice(ctx, shardIndex, getTime); notice != nil {
-				if hasClaimed = true; !notice.IsPostponed {
-					group.Go(func() error { return h.deliverNotice(ctx, notice, mayBeEarly) })
-				}
-			}
+// claimDueNotices handles each notice in a goroutine of group. It takes a slot first, so that no claim expires unused.
+func (h *PurgeHook) claimDueNotices(ctx context.Context, shardIndex int, slots *semaphore.Weighted, group *sync.WaitGroup) {
+	for slots.Acquire(ctx, 1) == nil {
+		startedAt := h.catalog.Now()
+		notice, err := h.catalog.ClaimPurgeNotice(ctx, shardIndex, startedAt, func(attemptCount int) time.Duration {
+			return max(0, h.catalog.Now().Sub(startedAt)) + getRetryDelay(attemptCount)
+		})
+		if err != nil || notice == nil {
+			slots.Release(1)
+			return
+		}
+		group.Go(func() {
+			defer slots.Release(1)
+			_ = h.handleNotice(ctx, notice) // After an error it becomes due again.
+		})
+	}
+}
+
+func (h *PurgeHook) handleNotice(ctx context.Context, notice *catalog.PurgeNotice) error {
+	if !notice.IsTimerStarted {
+		// Without the markers of its range, a takedown is in force except on a gateway that is cut off. Its event is repeated until it has them.
+		if err := h.catalog.StartPurgeTimer(ctx, notice); !errors.Is(err, catalog.ErrTooFewInRange) {
+			return err
 		}
 	}
-	_ = group.Wait() // A notice that was not completed becomes due again.
-}
-
-// claimNotice returns nil if the shard has no due notice or fails. mayBeEarly means that less than purgeDelay may have passed since the commit.
-func (h *PurgeHook) claimNotice(ctx context.Context, shardIndex int, getTime func() time.Time) (notice *catalog.PurgeNotice, mayBeEarly bool) {
-	outage, startedAt := &h.outages[shardIndex], getTime()
-	notice, err := h.catalog.ClaimPurgeNotice(ctx, shardIndex, startedAt, func(attemptCount int) time.Duration {
-		return max(0, getTime().Sub(startedAt)) + getRetryDelay(attemptCount)
-	})
-	endedAt := getTime()
-	if outage.isOngoing || endedAt.Sub(startedAt) > maxClaimDuration {
-		outage.endedAt = endedAt
-	}
-	if outage.isOngoing = err != nil; err != nil || notice == nil {
-		return nil, false
-	}
-	return notice, notice.AttemptCount == 1 && endedAt.Before(outage.endedAt.Add(purgeDelay))
-}
-
-// deliverNotice leaves the notice for another attempt if mayBeEarly is set.
-func (h *PurgeHook) deliverNotice(ctx context.Context, notice *catalog.PurgeNotice, mayBeEarly bool) error {
 	id, version := notice.Reference.ID, notice.Reference.Version.String()
 	if err := h.postEvent(ctx, api.PurgeEvent{Event: notice.Event, VideoID: id, Version: version, PathPrefix: "/play/" + id + "/"}); err != nil {
 		h.onFailure()
 		h.logger.Warn("the purge hook failed and will be called again", "video", id, "version", version, "attempt", notice.AttemptCount, "error", err)
 		return err
-	} else if mayBeEarly {
+	} else if !notice.IsTimerStarted {
 		return nil
 	}
 	return h.catalog.CompletePurgeNotice(ctx, notice)

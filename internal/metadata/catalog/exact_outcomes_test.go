@@ -143,6 +143,5 @@ func TestControllerStoresNoticesForAnInterruptedDelete(t *testing.T) {
 	leadership, err := controller.Campaign(ctx, cluster.Node{Name: "controller"})
 	require.NoError(t, err)
 	require.NoError(t, leadership.FinishDeletes(ctx, 0))
-	require.Equal(t, []string{catalog.EventVideoDeleted}, listDueEvents(ctx, t, gateway, finishedAt.Add(9*time.Second)))
-	require.Equal(t, []string{catalog.EventVersionPurged}, listDueEvents(ctx, t, gateway, finishedAt.Add(11*time.Second)))
+	require.ElementsMatch(t, []string{catalog.EventVideoDeleted, catalog.EventVersionPurged}, listDueEvents(ctx, t, gateway, finishedAt))
 }

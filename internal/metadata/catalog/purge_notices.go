@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -36,15 +35,15 @@ type PurgeNotice struct {
 	AttemptCount int
 	// MarkerID is the ID of its video.MarkerNotice, or 0 in a notice of v0.5.0.
 	MarkerID uint64
-	// IsPostponed means that a claim was the first of a recovered notice, whose write may be recent. It must not be delivered yet.
-	IsPostponed bool `cbor:"-"`
+	// IsTimerStarted means that the due time follows an observation of the takedown by PurgeDelay. Only such a notice may be completed.
+	IsTimerStarted bool `cbor:",omitempty"`
 
 	key        string
 	shardIndex int
 }
 
-// EnablePurgeNotices makes this client's takedowns store a notice that is due after delay, which
-// must be positive. Call it before any write.
+// EnablePurgeNotices makes this client's takedowns store a notice, and its timers last for delay,
+// which must be positive. Call it before any write.
 func (c *Catalog) EnablePurgeNotices(delay time.Duration) { c.purgeDelay = delay }
 
 func (c *Catalog) needsNotices() bool { return c.purgeDelay > 0 }
@@ -66,10 +65,11 @@ func newPurgeNotice(id string, notice *video.MarkerNotice) *PurgeNotice {
 	return &PurgeNotice{Event: notice.Event, Reference: video.Reference{ID: id, Version: notice.PublicVersion}, MarkerID: notice.ID}
 }
 
-// addPurgeNotice extends next to store notice, unless that is nil.
+// addPurgeNotice extends next to store notice, unless that is nil. It is due at once, because a commit can be
+// late by any time. Its time is zero, for which a gateway of v0.7.0 starts a timer too.
 func (c *Catalog) addPurgeNotice(next *change, id string, notice *video.MarkerNotice) *change {
 	if notice != nil {
-		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(c.Now().Add(cmp.Or(c.purgeDelay, PurgeDelay))))
+		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(time.UnixMilli(0)))
 	}
 	return next
 }
@@ -94,7 +94,7 @@ func (n *PurgeNotice) schedule(dueAt time.Time) clientv3.Op {
 }
 
 // ClaimPurgeNotice returns the shard's first notice that is due at now, or nil. Unless the caller
-// completes it, it is due again after getRetryDelay(AttemptCount).
+// completes it or starts its timer, it is due again after getRetryDelay(AttemptCount).
 func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time.Time, getRetryDelay func(attemptCount int) time.Duration) (notice *PurgeNotice, err error) {
 	shard := c.shards[shardIndex]
 	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
@@ -109,17 +109,31 @@ func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time
 				break
 			}
 		}
-		delay := PurgeDelay
-		if notice.IsPostponed = strings.HasPrefix(string(entry.Key), formatPurgeNoticePrefix(time.UnixMilli(0))); !notice.IsPostponed {
+		if notice.IsTimerStarted {
 			notice.AttemptCount++
-			delay = getRetryDelay(notice.AttemptCount)
 		}
 		return &change{
 			conditions: []clientv3.Cmp{hasRevision(string(entry.Key), entry.ModRevision)},
-			operations: []clientv3.Op{clientv3.OpDelete(string(entry.Key)), notice.schedule(now.Add(delay))},
+			operations: []clientv3.Op{clientv3.OpDelete(string(entry.Key)), notice.schedule(now.Add(getRetryDelay(notice.AttemptCount)))},
 		}, nil
 	})
 	return notice, err
+}
+
+// StartPurgeTimer makes a claimed notice due when every gateway has applied its takedown, also one without metadata.
+func (c *Catalog) StartPurgeTimer(ctx context.Context, claimed *PurgeNotice) error {
+	if err := c.PublishPendingWrites(ctx, claimed.Reference.ID); err != nil {
+		return err
+	}
+	shard, started, dueAt := c.shards[claimed.shardIndex], *claimed, c.Now().Add(cmp.Or(c.purgeDelay, PurgeDelay))
+	started.IsTimerStarted = true
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		_, revision, err := shard.readRawValue(ctx, claimed.key)
+		if err != nil || revision == 0 {
+			return nil, err
+		}
+		return &change{conditions: []clientv3.Cmp{hasRevision(claimed.key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(claimed.key), started.schedule(dueAt)}}, nil
+	})
 }
 
 // CompletePurgeNotice removes a claimed notice.
