@@ -266,6 +266,29 @@ paths:
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/origins:
+    get:
+      operationId: listOrigins
+      summary: List the imported videos that have files in a directory of a bucket
+      parameters:
+        - {name: directory, in: query, required: true, schema: {type: string}, description: A URL that ends with a slash.}
+        - {name: after, in: query, schema: {type: string}, allowEmptyValue: true}
+      responses:
+        "200":
+          description: One page in ID order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OriginList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putOrigin
+      summary: Record the objects from which a video is imported
+      description: It replaces the origin with the same ID and directory, has at most 16 KiB, and outlasts the video.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Origin"}}}
+      responses:
+        "204": {description: Stored.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/view-counts:
     put:
       operationId: loadViewCounts
@@ -750,6 +773,20 @@ components:
         hidden: {$ref: "#/components/schemas/UnreferencedFiles"}
         unlisted: {type: boolean, description: "The hide is in effect, but its files could not be listed or its patterns checked."}
         stored_versions_only: {type: boolean, description: "A node still runs v0.7.0, so the hide does not apply to later uploads."}
+    Origin:
+      type: object
+      required: [id, directory, entries, files]
+      properties:
+        id: {type: string}
+        directory: {type: string, description: A URL that ends with a slash. The other names are relative to it.}
+        entries: {type: array, items: {type: string}, description: The entry playlists and MPDs without their extensions.}
+        files: {type: array, items: {type: string}, description: Playlists and media files. A series of segments has an asterisk in place of their number.}
+    OriginList:
+      type: object
+      required: [origins]
+      properties:
+        origins: {type: array, items: {$ref: "#/components/schemas/Origin"}}
+        next_after: {type: string, description: Absent on the last page.}
     TrackList:
       type: object
       required: [video_id, version, tracks]

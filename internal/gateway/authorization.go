@@ -16,7 +16,7 @@ import (
 var patternsByScope = map[credentials.Scope][]string{
 	credentials.ScopeLinks: {"GET /v1/videos/{id}", "/v1/videos/{id}/link"},
 	credentials.ScopeUpload: {
-		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id",
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id", "/v1/origins",
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
 	},

@@ -135,6 +135,8 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"PUT /v1/zones/{zone}/maintenance":    g.writeSettingOnce(http.StatusOK, g.startMaintenance),
 		"DELETE /v1/zones/{zone}/maintenance": g.writeSettingOnce(http.StatusNoContent, g.endMaintenance),
 
+		"GET /v1/origins":                                  g.listOrigins,
+		"PUT /v1/origins":                                  g.putOrigin,
 		"GET /v1/derived-id":                               getDerivedID,
 		"GET /v1/retained-versions":                        g.getRetention,
 		"GET /v1/videos/{id}/versions":                     withVideoID(g.listVersions),

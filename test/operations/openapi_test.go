@@ -55,7 +55,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
-		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{},
+		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -150,6 +150,8 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("searchVideos", http.StatusOK, "?text=api", "")
 	call("searchVideos", http.StatusBadRequest, "?text=+", "")
 	call("listVideosAtRisk", http.StatusBadRequest, "?after=pilot", "")
+	call("putOrigin", http.StatusNoContent, "", `{"id": "openapi", "directory": "s3://bucket/", "entries": ["a"], "files": ["a.m3u8"]}`)
+	call("listOrigins", http.StatusOK, "?directory=s3://bucket/", "")
 	call("deriveID", http.StatusOK, "?name=a.mp4", "")
 
 	call("setInjection", http.StatusOK, "", `{"channels": 0}`)
