@@ -97,7 +97,7 @@ func (s *BackupSummary) count(entries []backupEntry) {
 // isBackedUp excludes intents above all: one that is pending in a backup may commit afterwards, so
 // aborting it after a restore would delete the fragments of an acknowledged upload or move.
 func isBackedUp(key string) bool {
-	for _, prefix := range []string{currentPrefix, replacedPrefix, extrasPrefix, publicPrefix, retirementPrefix, tombstonePrefix, deletionPrefix, unfinishedDeletePrefix, unfinishedPurgePrefix, usedRequestPrefix, purgeNoticePrefix, nodePrefix, removedNodePrefix, directoriesPrefix, premierePrefix, popularityPrefix} {
+	for _, prefix := range []string{currentPrefix, replacedPrefix, extrasPrefix, publicPrefix, retirementPrefix, tombstonePrefix, deletionPrefix, unfinishedDeletePrefix, unfinishedPurgePrefix, usedRequestPrefix, purgeNoticePrefix, nodePrefix, removedNodePrefix, directoriesPrefix, premierePrefix, popularityPrefix, originPrefix} {
 		if strings.HasPrefix(key, prefix) {
 			return true
 		}

@@ -217,7 +217,7 @@ func (c *Config) newServerConfig() config.ServerConfig {
 		MaxWALFiles:                       2,
 
 		MaxTxnOps:                   128,
-		MaxRequestBytes:             1536 << 10,
+		MaxRequestBytes:             4 << 20, // A commit holds its values and their markers.
 		MaxConcurrentStreams:        math.MaxUint32,
 		BcryptCost:                  uint(bcrypt.DefaultCost),
 		WarningApplyDuration:        time.Second,

@@ -19,9 +19,12 @@ func checkTxnRequest(request *pb.TxnRequest, maxTxnOps int) error
 //go:linkname checkIntervals go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc.checkIntervals
 func checkIntervals(operations []*pb.RequestOp) (map[string]struct{}, adt.IntervalTree, error)
 
+// maxRequestBytes is that of a metadata member.
+const maxRequestBytes = 4 << 20
+
 // validateTransaction returns the error with which etcd rejects request before applying it, or nil.
 func validateTransaction(request *pb.TxnRequest) error {
-	if proto.Size(request) > embed.DefaultMaxRequestBytes {
+	if proto.Size(request) > maxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	_, _, successErr := checkIntervals(request.Success)

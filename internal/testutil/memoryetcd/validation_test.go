@@ -24,5 +24,5 @@ func TestStoreRejectsTheTransactionsThatEtcdRejects(t *testing.T) {
 	requireRejection(rpctypes.ErrGRPCDuplicateKey, newPut(0), newPut(0))
 	requireRejection(rpctypes.ErrGRPCDuplicateKey, deletion, newPut(0))
 	requireRejection(rpctypes.ErrGRPCTooManyOps, nested)
-	requireRejection(rpctypes.ErrGRPCRequestTooLarge, newPut(embed.DefaultMaxRequestBytes))
+	requireRejection(rpctypes.ErrGRPCRequestTooLarge, newPut(maxRequestBytes))
 }

@@ -69,6 +69,7 @@ func startServer(t testing.TB, cluster *credentials.Credentials, listener net.Li
 	config.Dir = t.TempDir()
 	config.ListenPeerUrls, config.ListenClientUrls = nil, nil
 	config.TickMs, config.ElectionMs = 10, 100
+	config.MaxRequestBytes = 4 << 20 // that of a metadata member
 	config.UnsafeNoFsync = true
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	etcd, err := embed.StartEtcd(config)
