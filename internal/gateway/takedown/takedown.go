@@ -29,8 +29,8 @@ type Monitor struct {
 	catalog      *catalog.Catalog
 	openVersions iter.Seq[video.Reference]
 	closeVersion func(video.Reference)
-	removals     *lru.Cache[video.Reference, struct{}]
-	incarnation  atomic.Uint64 // of the catalog when it was last complete
+	removals     *lru.Cache[video.Reference, bool] // false while the removal is a pending write
+	incarnation  atomic.Uint64                     // of the catalog when it was last complete
 	shards       []shardState
 
 	incarnationPolledAt atomic.Pointer[time.Time] // the start of the last poll that confirmed incarnation
@@ -46,12 +46,14 @@ type shardState struct {
 	gapAt atomic.Pointer[time.Time]
 	// unconfirmed holds as keys the references that the next poll looks up.
 	unconfirmed sync.Map
+	// pending holds the removals that the loss of the catalog could still undo. Only pollShard uses it.
+	pending []video.Reference
 }
 
 // NewMonitor returns a Monitor that calls closeVersion for each removed version. After a gap in
 // the log it looks up all openVersions.
 func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], closeVersion func(video.Reference)) *Monitor {
-	removals, _ := lru.New[video.Reference, struct{}](maxRemovalCount) // The size is positive.
+	removals, _ := lru.New[video.Reference, bool](maxRemovalCount) // The size is positive.
 	monitor := &Monitor{catalog: store, openVersions: openVersions, closeVersion: closeVersion, removals: removals, shards: make([]shardState, store.ShardCount())}
 	createdAt := time.Now() // Every version is looked up later.
 	monitor.incarnationPolledAt.Store(&createdAt)
@@ -115,23 +117,52 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 		isRebuilding = true
 		var isDeleted map[string]bool
 		isDeleted, err = m.catalog.ListTakedowns(ctx, shardIndex)
-		removed, revision = slices.DeleteFunc(m.listOpenVersions(shardIndex), func(reference video.Reference) bool { return !isDeleted[reference.ID] }), 0
+		removed, revision = slices.DeleteFunc(append(m.listOpenVersions(shardIndex), shard.pending...), func(reference video.Reference) bool { return !isDeleted[reference.ID] }), 0
 	}
 	if err != nil {
 		return afterRevision
 	}
-	for _, reference := range removed {
-		m.applyRemoval(reference)
-	}
+	m.applyLoggedRemovals(ctx, shardIndex, removed)
 	if shard.polledAt.Store(&startedAt); !isRebuilding {
 		shard.completeAt.Store(&startedAt)
 	}
 	return revision
 }
 
+// applyLoggedRemovals also ends the streams of pending removals, but with catalog.ErrUnavailable, unless a lookup can publish them.
+func (m *Monitor) applyLoggedRemovals(ctx context.Context, shardIndex int, removed []video.Reference) {
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	shard := &m.shards[shardIndex]
+	if len(removed) > 0 {
+		isPending, err := m.catalog.ListPendingVideos(ctx, shardIndex)
+		for _, reference := range removed {
+			if shard.pending = slices.DeleteFunc(shard.pending, func(other video.Reference) bool { return other == reference }); err != nil || isPending[reference.ID] {
+				shard.pending = append(shard.pending, reference)
+			} else {
+				m.applyRemoval(reference)
+			}
+		}
+	}
+	err := m.confirmVersions(ctx, shardIndex, shard.pending)
+	for _, reference := range shard.pending {
+		if isFinal, _ := m.removals.Peek(reference); isFinal {
+			continue
+		} else if err == nil { // A rebuild has undone the removal.
+			m.removals.Remove(reference)
+		} else {
+			m.removals.Add(reference, false)
+			m.closeVersion(reference)
+		}
+	}
+	if err == nil {
+		shard.pending = nil
+	}
+}
+
 // applyRemoval records before it closes, so a version that opens meanwhile is either closed, or Track sees the record.
 func (m *Monitor) applyRemoval(reference video.Reference) {
-	m.removals.Add(reference, struct{}{})
+	m.removals.Add(reference, true)
 	m.closeVersion(reference)
 }
 
@@ -172,10 +203,13 @@ func (m *Monitor) IsCurrent(videoID string, maxAge time.Duration) bool {
 	return polledAt != nil && time.Since(*polledAt) < maxAge
 }
 
-// CheckRemovals returns catalog.ErrNotFound if this gateway has learned of the version's removal. It needs no lookup.
+// CheckRemovals returns catalog.ErrNotFound if this gateway has learned of the version's removal, or
+// catalog.ErrTooFewMarkers while that is pending. It needs no lookup.
 func (m *Monitor) CheckRemovals(reference video.Reference) error {
-	if m.removals.Contains(reference) {
+	if isFinal, isRemoved := m.removals.Peek(reference); isFinal {
 		return fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrVersionNotFound)
+	} else if isRemoved {
+		return fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrTooFewMarkers)
 	}
 	return nil
 }
