@@ -22,11 +22,13 @@ const (
 // Mode is the operator's setting for a storage node.
 type Mode string
 
-// A draining or drained node serves reads and refuses new copies.
+// A node that is not active serves reads and refuses new copies.
 const (
 	ModeActive   Mode = "active"
 	ModeDraining Mode = "draining"
 	ModeDrained  Mode = "drained"
+	// ModeRetired is that of a RetiredNode that has returned. None of its files is deleted until an operator drains it.
+	ModeRetired Mode = "retired"
 )
 
 // FormatLevel increases with each release that adds stored formats.
@@ -51,8 +53,12 @@ type Node struct {
 	Injection      Injection
 	// MaintenanceEnd is the Unix time until which the node's fragments are not rebuilt while it is down.
 	MaintenanceEnd int64 `cbor:",omitempty"`
-	// IsUnlisted means that the rosters may omit the node, so its markers count toward no quorum. v0.6.0 drops it.
+	// IsUnlisted means that the rosters may omit the node, so its markers count toward no quorum.
 	IsUnlisted bool `cbor:",omitempty"`
+	// IsRetired, which implies IsUnlisted, means that the node is a RetiredNode.
+	IsRetired bool `cbor:",omitempty"`
+	// MayMissDrain means that the node had not confirmed the end of its drain, so it may still tell a gateway that it is in the ranges.
+	MayMissDrain bool `cbor:",omitempty"`
 	// Revision is the catalog revision of this value; the higher of two is the newer.
 	Revision int64
 }
@@ -69,8 +75,10 @@ func GetLowestFormatLevel(nodes []Node) uint8 {
 // IsInMaintenance reports whether now precedes MaintenanceEnd.
 func (n *Node) IsInMaintenance(now time.Time) bool { return now.Unix() < n.MaintenanceEnd }
 
-// IsLeaving reports whether the node is draining or drained.
-func (n *Node) IsLeaving() bool { return n.Mode == ModeDraining || n.Mode == ModeDrained }
+// IsLeaving reports whether the node is draining, drained or retired.
+func (n *Node) IsLeaving() bool {
+	return n.Mode == ModeDraining || n.Mode == ModeDrained || n.Mode == ModeRetired
+}
 
 // Injection is an artificial service time that stands in for disks. Channels 0 disables it.
 type Injection = api.Injection
