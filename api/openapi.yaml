@@ -607,6 +607,17 @@ paths:
         "503": {description: "A takedown cannot be ruled out. Serve no hit, and pass the request to a gateway."}
         default: {$ref: "#/components/responses/Problem"}
 
+  /play-authorization/open:
+    get:
+      operationId: authorizeOpenResponse
+      summary: Check a response that a caching proxy has begun
+      description: It is /play-authorization, but accepts an expired token. Never use it for a new request.
+      security: []
+      parameters: [{name: X-Original-URI, in: header, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: The response may continue.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /healthz:
     get:
       operationId: checkLiveness

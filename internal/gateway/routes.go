@@ -65,7 +65,9 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiMux.Handle(tus.BasePath, g.addResumableAttempt(resumable))
 
 	mux := http.NewServeMux()
-	mux.Handle("GET "+playback.AuthorizationPath, g.addRebuildGate(g.adapt(g.playback.Authorize)))
+	authorization := g.addRebuildGate(g.adapt(g.playback.Authorize))
+	mux.Handle("GET "+playback.AuthorizationPath, authorization)
+	mux.Handle("GET "+playback.OpenAuthorizationPath, authorization)
 	mux.Handle("/", console.Handler())
 	g.node.HandleHealth(mux)
 

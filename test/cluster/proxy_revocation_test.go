@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -91,9 +90,8 @@ func TestProxyAppliesLifetimes(t *testing.T) {
 		parts[4] = signing.Keys(keys).Sign(signing.Claims{Reference: video.Reference{ID: "film", Version: version}, ExpiresAt: expiresAt})
 		received := proxy.openResponses(t, strings.Join(parts, "/"))[0]
 		time.Sleep(time.Until(expiresAt) + 3*time.Second) // The proxy checks every 2 s.
-		if _, err = io.Copy(io.Discard, received.body); errors.Is(err, io.ErrUnexpectedEOF) {
-			t.Skip("known issue nginx_cuts_open_segment: the check for takedowns refuses an expired token")
-		}
+		_, err = io.Copy(io.Discard, received.body)
 		require.NoError(t, err)
+		proxy.get(t, strings.Join(parts, "/")).requireStatus(t, http.StatusForbidden)
 	})
 }

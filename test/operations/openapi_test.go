@@ -127,6 +127,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	parameters["token"] = strings.TrimSuffix(path.Base(record.PlaybackPath), ".m3u8")
 	call("startStream", http.StatusOK, "", "")
 	call("authorizeResource", http.StatusNoContent, "", "", "X-Original-URI", record.PlaybackPath)
+	call("authorizeOpenResponse", http.StatusNoContent, "", "", "X-Original-URI", record.PlaybackPath)
 	call("authorizeResource", http.StatusForbidden, "", "", "X-Original-URI", "/play/other")
 
 	metadata := "id " + base64.StdEncoding.EncodeToString([]byte("openapi")) + ",segment_bytes " + base64.StdEncoding.EncodeToString([]byte("4"))

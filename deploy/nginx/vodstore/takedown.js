@@ -3,6 +3,8 @@
 const minWatchedBytes = 64 * 1024; // A socket buffers a smaller response at once.
 // A check takes up to 4 s, so a response ends within 10 s of the start of its last successful one.
 const checkIntervalMs = 2000, maxEvidenceAgeMs = 5500;
+// A file link's hit follows a gateway's approval by up to this time: X-Accel-Expires, and the rest of a second.
+const maxLinkEntryAgeMs = 2000;
 // A key sends a link's checks to one gateway, which may fail the first while it reads the playlists.
 const maxFailedChecksWithKey = 2;
 // The connection's next request waits for the poll that finds the response complete.
@@ -12,7 +14,7 @@ const sendTimeoutMs = 60000, minBytesPerMs = 16;
 // These equal proxy_read_timeout. Only the cache distinguishes a truncated miss from one that the viewer does not read.
 const authorizationTimeoutMs = 1500, streamReadTimeoutMs = 8000, linkReadTimeoutMs = 80000;
 
-const fileLinkPattern = /^\/play\/[^/]+\/file\/([\w-]{44})\//;
+const fileLinkPattern = /^\/play\/[^/]+\/file\/([\w-]{44})[./]/;
 
 // limitLinkLifetime keeps a file link from being cached beyond its expiry. A hit has the max-age of the time when it was stored.
 function limitLinkLifetime(request) {
@@ -40,6 +42,10 @@ function watchResponse(request) {
     const length = Number(request.args.length), checkLocation = request.variables.vodstore_check_location, isStream = checkLocation === '/check-stream', startedAt = Date.now();
     let allowedAt = startedAt - Math.min(1000 * request.args.age, authorizationTimeoutMs), checkedAt = startedAt, failedCheckCount = 0;
     let sentBytes = 0, sentAt = startedAt, isStored = request.args.cache === 'HIT';
+    if (isStored && !isStream) {
+        allowedAt = startedAt - maxLinkEntryAgeMs;
+        checkedAt = startedAt - maxLinkEntryAgeMs / 2; // Its second check may still be in time.
+    }
 
     function handleCheck(reply, isRetry) {
         // Without token.conf, a stream's check gets 404 if no gateway answers.

@@ -38,9 +38,12 @@ function isValidPath(path, keys, nowSeconds) {
     });
 }
 
-function authorizeRequest(request) {
+function verifyRequest(request, nowSeconds) {
     const keys = readKeys(request.variables.vodstore_signing_keys);
-    request.return(isValidPath(request.variables.request_uri, keys, Date.now() / 1000) ? 204 : 403);
+    request.return(isValidPath(request.variables.request_uri, keys, nowSeconds) ? 204 : 403);
 }
 
-export default {authorizeRequest};
+export default {
+    authorizeRequest: request => verifyRequest(request, Date.now() / 1000),
+    checkOpenResponse: request => verifyRequest(request, 0), // It outlasts the expiry of its token.
+};

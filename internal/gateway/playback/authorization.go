@@ -31,7 +31,11 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 	if err != nil || checkUnambiguous(original) != nil {
 		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
 	}
-	claims, resourcePath, err := s.verifyPath(original.Path)
+	now := s.Catalog.Now()
+	if request.URL.Path == OpenAuthorizationPath {
+		now = time.Time{}
+	}
+	claims, resourcePath, err := s.verifyPath(original.Path, now)
 	if err != nil {
 		return err
 	}

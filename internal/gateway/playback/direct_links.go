@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"mime"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -28,11 +30,16 @@ const (
 	// A shared cache asks again within the time that a takedown may take.
 	sharedCacheSeconds  = 8
 	privateCacheSeconds = 300
+	// nginxCacheSeconds leaves the rest of that time to end a response that nginx begins from its cache.
+	nginxCacheSeconds      = 1
+	imagesTokenFormatLevel = 5
 	// openResponseHeader has the entity tag of a file link's response that a proxy is still sending.
 	openResponseHeader = "Vodstore-Open-Response"
 	// openResponseReadTimeout is below the 1.5 s that the nginx example waits for such a check.
 	openResponseReadTimeout = 750 * time.Millisecond
 )
+
+var thumbnailTrackExtensions = []string{".vtt", ".webvtt", ".json"}
 
 // noExpiry makes a link the same each time that it is issued.
 var noExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -43,8 +50,8 @@ type directLink struct {
 	token, name string
 }
 
-func parseDirectLink(path string) (link directLink, found bool) {
-	id, rest, _ := strings.Cut(strings.TrimPrefix(path, PathPrefix), "/")
+func parseDirectLink(urlPath string) (link directLink, found bool) {
+	id, rest, _ := strings.Cut(strings.TrimPrefix(urlPath, PathPrefix), "/")
 	linkType, rest, _ := strings.Cut(rest, "/")
 	link.id, link.linkType = id, api.LinkType(linkType)
 	link.token, link.name, _ = strings.Cut(rest, "/")
@@ -55,9 +62,17 @@ func (l *directLink) getSignedReference() video.Reference {
 	return video.Reference{ID: l.id + "/" + string(l.linkType) + "/" + l.name}
 }
 
+// getImagesReference is signed by the second token of a thumbnail track's link, because the relative URIs of its sprites have the track's tokens.
+func (l *directLink) getImagesReference() video.Reference {
+	return video.Reference{ID: l.id + "/images/"}
+}
+
 func (s *Server) signDirectLink(record *video.Record, linkType api.LinkType, name string, expiresAt time.Time) string {
 	link := directLink{id: record.ID, linkType: linkType, name: name}
-	token := s.GetSigningKeys().Sign(signing.Claims{Reference: link.getSignedReference(), StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt})
+	token := s.signVideoToken(record, link.getSignedReference(), expiresAt)
+	if slices.Contains(thumbnailTrackExtensions, strings.ToLower(path.Ext(name))) && s.Catalog.GetFormatLevel() >= imagesTokenFormatLevel {
+		token += "." + s.signVideoToken(record, link.getImagesReference(), expiresAt)
+	}
 	return fmt.Sprintf("%s%s/%s/%s/%s", PathPrefix, record.ID, linkType, token, hls.EscapePath(name))
 }
 
@@ -71,14 +86,26 @@ func (s *Server) signFilePath(record *video.Record, filePath string, expiresAt t
 	return s.signDirectLink(record, api.LinkFile, filePath, cmp.Or(expiresAt, noExpiry))
 }
 
-// IsDirectLink reports whether path has the form of an MP4 link or a file link.
-func IsDirectLink(path string) bool {
-	_, found := parseDirectLink(path)
+// IsDirectLink reports whether urlPath has the form of an MP4 link or a file link.
+func IsDirectLink(urlPath string) bool {
+	_, found := parseDirectLink(urlPath)
 	return found
 }
 
-func (s *Server) verifyDirectLink(link *directLink) (signing.Claims, error) {
-	return s.GetSigningKeys().Verify(link.token, link.getSignedReference(), s.Catalog.Now())
+// verifyDirectLink is verifyPath for a direct link.
+func (s *Server) verifyDirectLink(link *directLink, now time.Time) (signing.Claims, error) {
+	token, signed := link.token, link.getSignedReference()
+	if trackToken, imagesToken, isOfTrack := strings.Cut(token, "."); isOfTrack && link.linkType == api.LinkFile {
+		if token = trackToken; strings.HasPrefix(mime.TypeByExtension(path.Ext(link.name)), "image/") {
+			token, signed = imagesToken, link.getImagesReference()
+		}
+	}
+	claims, err := s.GetSigningKeys().Verify(token, signed, now)
+	if err != nil {
+		return claims, api.NewProblem(http.StatusForbidden, "%s", err)
+	}
+	claims.ID = link.id
+	return claims, nil
 }
 
 func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -91,12 +118,12 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 		}
 		return err
 	}
-	claims, err := s.verifyDirectLink(&link)
+	claims, err := s.verifyDirectLink(&link, s.Catalog.Now())
 	if err != nil {
-		return api.NewProblem(http.StatusForbidden, "%s", err)
+		return err
 	}
 	writer.Header()["X-Content-Type-Options"] = noSniff
-	if claims.ID = link.id; link.linkType == api.LinkFile {
+	if link.linkType == api.LinkFile {
 		return versions.RepeatAfterRemoval(func() error { return s.servePublicFile(writer, request, claims, link.name) })
 	}
 	if claims.Version, err = video.ParseVersion(strings.TrimSuffix(link.name, mp4Suffix)); err != nil {
@@ -122,11 +149,10 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 
 // checkOpenResponse applies only takedowns, as grant.checkAccess does: a response outlasts an overwrite and the expiry of its link.
 func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entityTag string) error {
-	claims, err := s.GetSigningKeys().Verify(link.token, link.getSignedReference(), time.Time{})
+	claims, err := s.verifyDirectLink(link, time.Time{})
 	if err != nil {
-		return api.NewProblem(http.StatusForbidden, "%s", err)
+		return err
 	}
-	claims.ID = link.id
 	placement, err := s.getSignedVideo(ctx, claims)
 	if err != nil {
 		return err
@@ -168,6 +194,7 @@ func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entity
 func setFileCacheControl(header http.Header, request *http.Request, remaining time.Duration) {
 	seconds := max(int64(remaining/time.Second), 0)
 	header.Set("Cache-Control", fmt.Sprintf("public, max-age=%d, s-maxage=%d", min(seconds, privateCacheSeconds), min(seconds, sharedCacheSeconds)))
+	header.Set("X-Accel-Expires", fmt.Sprint(min(seconds, nginxCacheSeconds)))
 	if seconds == 0 { // After a 304 without a lifetime, nginx would apply that of the stored response again.
 		request.Header.Del("If-None-Match")
 	}

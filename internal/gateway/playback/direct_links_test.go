@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -121,5 +123,23 @@ func TestFileOfPurgedVersionIsLookedUpAgain(t *testing.T) {
 		var problem *api.Problem
 		require.ErrorAs(t, server.checkFileIsPublic(t.Context(), current, "poster.jpg"), &problem)
 		require.Equal(t, http.StatusNotFound, problem.Status)
+	})
+}
+
+func TestLinkOfAThumbnailTrackCoversOnlyImages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newLinkServer(t)
+		record := commitPublicVersion(t, server)
+		isValid := func(linkedName, requestedName string) bool {
+			link, _ := parseDirectLink(strings.Replace(server.signFilePath(record, linkedName, time.Time{}), linkedName, requestedName, 1))
+			_, err := server.verifyDirectLink(&link, time.Now())
+			return err == nil
+		}
+		require.False(t, isValid("a/track.vtt", "a/sprite.jpg"), "a gateway of v0.7.0 may be running")
+		server.Catalog.NewNodeWatcher(func([]cluster.Node) {}).Refresh(t.Context())
+		for name, expected := range map[string]bool{"a/track.vtt": true, "a/sprite.jpg": true, "b.WEBP": true, "a/other.vtt": false, "content.key": false} {
+			require.Equal(t, expected, isValid("a/track.vtt", name), name)
+		}
+		require.False(t, isValid("poster.jpg", "sprite.jpg"))
 	})
 }

@@ -17,8 +17,17 @@ import (
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-// AuthorizationPath is where a caching proxy calls Authorize.
-const AuthorizationPath = "/play-authorization"
+const (
+	// AuthorizationPath is where a caching proxy calls Authorize.
+	AuthorizationPath = "/play-authorization"
+	// OpenAuthorizationPath is for a response that the proxy has begun, which outlasts the expiry of its token.
+	OpenAuthorizationPath = AuthorizationPath + "/open"
+)
+
+// IsAuthorization reports whether path is one of those of Authorize.
+func IsAuthorization(path string) bool {
+	return path == AuthorizationPath || path == OpenAuthorizationPath
+}
 
 const (
 	// A gateway has lost metadata once its last poll of the removals has this age, which is below the 10 s of a
@@ -37,7 +46,7 @@ const (
 
 // ServeForwarded answers a request that another gateway has received, and never forwards it again.
 func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Request) error {
-	if request.URL.Path == AuthorizationPath {
+	if IsAuthorization(request.URL.Path) {
 		return s.authorize(writer, request, true)
 	}
 	return s.serve(writer, request, true)
@@ -67,7 +76,7 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 		return true, nil // The owner might have to open it.
 	}
 	firstAttempt := request
-	if request.URL.Path == AuthorizationPath && condition != forwarding.MetadataUnreachable {
+	if IsAuthorization(request.URL.Path) && condition != forwarding.MetadataUnreachable {
 		ctx, cancel := context.WithTimeout(request.Context(), relayedAuthorizationTimeout)
 		defer cancel()
 		firstAttempt = request.WithContext(ctx)

@@ -30,36 +30,28 @@ func (s *Server) SignPlaybackPath(record *video.Record) (path string, expiresAt 
 }
 
 func (s *Server) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
-	claims := signing.Claims{Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt}
-	return PathPrefix + record.ID + "/" + s.GetSigningKeys().Sign(claims) + playbackSuffix
+	return PathPrefix + record.ID + "/" + s.signVideoToken(record, video.Reference{ID: record.ID}, expiresAt) + playbackSuffix
 }
 
-// getSignedVideo returns the current version of the video for which a playback path was issued.
+// signVideoToken returns a token for getSignedVideo, whose signature covers signed.
+func (s *Server) signVideoToken(record *video.Record, signed video.Reference, expiresAt time.Time) string {
+	return s.GetSigningKeys().Sign(signing.Claims{Reference: signed, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt, AreDeletesRecorded: true})
+}
+
+// getSignedVideo returns the current version of the video for which a path was issued. It follows overwrites, but no delete.
 func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
-	if createdAt := time.Unix(0, int64(claims.StreamID)); claims.NeedsOverwriteProof {
-		return s.getVideoWithProof(ctx, claims.ID, createdAt, func(record video.Record) bool { return !record.CreatedAt.After(createdAt) })
-	} else if claims.StreamID != 0 {
-		return s.Catalog.GetVideoSince(ctx, claims.ID, createdAt)
+	if claims.StreamID == 0 {
+		return nil, api.NewProblem(http.StatusForbidden, "v0.4.0 or earlier issued the path, which identifies only the ID %q; request a new one", claims.ID)
 	}
-	issuedAt := claims.ExpiresAt.Add(time.Second - s.PlaybackPathLifetime) // A v0.4.0 gateway issued the path, no later than this.
-	return s.getVideoWithProof(ctx, claims.ID, issuedAt, func(record video.Record) bool {
-		if record.Generation == record.GetCommitOrder() && record.Origin == (video.Version{}) { // A later release committed it.
-			return !record.CreatedAt.After(issuedAt.Add(-time.Second))
-		}
-		return !record.CreatedAt.After(issuedAt) // The response to an upload has a path of the same second.
-	})
-}
-
-// getVideoWithProof is Catalog.GetVideoSince, but returns catalog.ErrNotFound unless precedesPath holds for a current or retained version.
-func (s *Server) getVideoWithProof(ctx context.Context, id string, since time.Time, precedesPath func(video.Record) bool) (*video.Placement, error) {
-	placement, err := s.Catalog.GetVideoSince(ctx, id, since)
-	if err != nil || precedesPath(placement.Record) {
+	createdAt := time.Unix(0, int64(claims.StreamID))
+	placement, err := s.Catalog.GetVideoSince(ctx, claims.ID, createdAt)
+	if err != nil || claims.AreDeletesRecorded || !placement.FirstCreatedAt.IsZero() || placement.CreatedAt.Equal(createdAt) {
 		return placement, err
 	}
-	// v0.4.0 recorded no deletions, so only a retained version shows that the later one is an overwrite.
-	_, retained, err := s.Catalog.ListVersions(ctx, id)
-	if err == nil && !slices.ContainsFunc(retained, precedesPath) {
-		err = fmt.Errorf("video %q: %w", id, catalog.ErrNotFound)
+	// v0.4.0 recorded no deletes, so only the token's own version shows that the current one is an overwrite.
+	_, retained, err := s.Catalog.ListVersions(ctx, claims.ID)
+	if err == nil && !slices.ContainsFunc(retained, func(record video.Record) bool { return record.CreatedAt.Equal(createdAt) }) {
+		err = fmt.Errorf("the version of video %q for which an earlier release issued the path: %w", claims.ID, catalog.ErrNotFound)
 	}
 	return placement, err
 }
@@ -80,7 +72,7 @@ func bindOrigin(id string, origin, version video.Version) video.Reference {
 }
 
 // verifyToken returns claims whose version is that of the files.
-func (s *Server) verifyToken(token string, reference video.Reference) (signing.Claims, error) {
+func (s *Server) verifyToken(token string, reference video.Reference, now time.Time) (signing.Claims, error) {
 	signed := reference
 	if versionText, rest, isConverted := strings.Cut(token, "."); isConverted {
 		version, _ := video.ParseVersion(versionText)
@@ -89,16 +81,16 @@ func (s *Server) verifyToken(token string, reference video.Reference) (signing.C
 		}
 		token, signed = rest, bindOrigin(reference.ID, reference.Version, version)
 	}
-	claims, err := s.GetSigningKeys().Verify(token, signed, s.Catalog.Now())
+	claims, err := s.GetSigningKeys().Verify(token, signed, now)
 	claims.ID = reference.ID
 	return claims, err
 }
 
-// verifyPath returns what path grants. resourcePath is empty for a playback path.
-func (s *Server) verifyPath(path string) (claims signing.Claims, resourcePath string, err error) {
+// verifyPath returns what path grants at now. At the zero time no token has expired. resourcePath is empty for a playback path.
+func (s *Server) verifyPath(path string, now time.Time) (claims signing.Claims, resourcePath string, err error) {
 	reference, token, resourcePath, valid := splitPath(path)
 	if err = signing.ErrInvalid; valid {
-		claims, err = s.verifyToken(token, reference)
+		claims, err = s.verifyToken(token, reference, now)
 	}
 	if err != nil {
 		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)

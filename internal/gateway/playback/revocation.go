@@ -2,13 +2,10 @@ package playback
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/response"
-	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 )
 
@@ -53,13 +50,9 @@ func (g *grant) checkAccess() error {
 // checkSigningKey lets a response outlast the expiry of its token.
 func (g *grant) checkSigningKey() (err error) {
 	if link, isDirect := parseDirectLink(g.request.URL.Path); isDirect {
-		_, err = g.server.verifyDirectLink(&link)
+		_, err = g.server.verifyDirectLink(&link, time.Time{})
 	} else {
-		reference, token, _, _ := splitPath(g.request.URL.Path)
-		_, err = g.server.verifyToken(token, reference)
+		_, _, err = g.server.verifyPath(g.request.URL.Path, time.Time{})
 	}
-	if errors.Is(err, signing.ErrInvalid) {
-		return api.NewProblem(http.StatusForbidden, "%s", err)
-	}
-	return nil
+	return err
 }

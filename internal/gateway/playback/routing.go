@@ -62,7 +62,7 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 	if IsDirectLink(request.URL.Path) {
 		return nil, s.serveDirectLink(writer, request)
 	}
-	claims, resourcePath, err := s.verifyPath(request.URL.Path)
+	claims, resourcePath, err := s.verifyPath(request.URL.Path, s.Catalog.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,8 @@ const (
 	formatVersion  = 1
 	claimsBytes    = 17
 	signatureBytes = 16
-	// overwriteProofFlag, in the format version, is Claims.NeedsOverwriteProof. Earlier releases sign that byte, but ignore its value.
-	overwriteProofFlag = 0x80
+	// recordedDeletesFlag, in the format version, is Claims.AreDeletesRecorded. Earlier releases sign that byte, but ignore this bit.
+	recordedDeletesFlag = 0x40
 )
 
 // Strict decoding rejects a change of the last character's unused bits.
@@ -37,8 +37,8 @@ type Claims struct {
 	video.Reference
 	StreamID  uint64
 	ExpiresAt time.Time
-	// NeedsOverwriteProof means that a playback token was issued while a delete could leave no record in the catalog.
-	NeedsOverwriteProof bool
+	// AreDeletesRecorded means that the catalog has a record of each delete since the token was issued. Releases up to v0.7.0 do not set it.
+	AreDeletesRecorded bool
 }
 
 // Keys signs with its first key and accepts all, which allows a rotation without downtime.
@@ -47,8 +47,8 @@ type Keys []string
 // Sign returns the token for claims.
 func (k Keys) Sign(claims Claims) string {
 	token := make([]byte, 0, claimsBytes+signatureBytes)
-	if token = append(token, formatVersion); claims.NeedsOverwriteProof {
-		token[0] |= overwriteProofFlag
+	if token = append(token, formatVersion); claims.AreDeletesRecorded {
+		token[0] |= recordedDeletesFlag
 	}
 	token = binary.BigEndian.AppendUint64(token, uint64(claims.ExpiresAt.Unix()))
 	token = binary.BigEndian.AppendUint64(token, claims.StreamID)
@@ -71,7 +71,7 @@ func (k Keys) Verify(token string, reference video.Reference, now time.Time) (Cl
 			ExpiresAt: time.Unix(int64(binary.BigEndian.Uint64(decoded[1:])), 0),
 			StreamID:  binary.BigEndian.Uint64(decoded[9:]),
 		}
-		claims.NeedsOverwriteProof = decoded[0]&overwriteProofFlag != 0
+		claims.AreDeletesRecorded = decoded[0]&recordedDeletesFlag != 0
 		if !now.Before(claims.ExpiresAt) {
 			return Claims{}, ErrExpired
 		}

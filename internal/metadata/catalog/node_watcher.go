@@ -63,3 +63,6 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	}
 	return len(nodes)
 }
+
+// GetFormatLevel returns the lowest level of the nodes that a NodeWatcher has last read, or 0.
+func (c *Catalog) GetFormatLevel() uint32 { return c.formatLevel.Load() }
