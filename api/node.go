@@ -5,13 +5,15 @@ import "time"
 // NodeState is what a node is doing.
 type NodeState string
 
-// The node states. A draining or drained node serves reads and refuses new copies.
+// The node states. A draining, drained or retired node serves reads and refuses new copies.
 const (
 	NodeUp       NodeState = "up"
 	NodeDown     NodeState = "down"
 	NodeStarting NodeState = "starting"
 	NodeDraining NodeState = "draining"
 	NodeDrained  NodeState = "drained"
+	// NodeRetired is a storage node that has returned after it was removed or declared lost. It keeps all its files until it is drained.
+	NodeRetired NodeState = "retired"
 )
 
 // Node is one process of the cluster.
@@ -23,7 +25,7 @@ type Node struct {
 	Address string    `json:"address,omitempty"`
 	// Detail explains the state: why the node is down, or what its drain is waiting for.
 	Detail string `json:"detail,omitempty"`
-	// Down means that the node does not answer, also while its State is draining or drained. Its
+	// Down means that the node does not answer, also while its State is draining, drained or retired. Its
 	// counters, service model and disks are then the last that the leading controller has received.
 	Down bool `json:"down"`
 	// DownSince is the node's last answer, or the leader's election if that is later.

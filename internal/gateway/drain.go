@@ -108,8 +108,11 @@ func (g *gateway) drainNode(writer http.ResponseWriter, request *http.Request) e
 		observed = g.observeNodes(ctx)
 	}
 	updated, err := g.catalog.UpdateNodeInRegistry(ctx, name, func(target *cluster.Node, registered []cluster.Node) error {
-		if err := checkStorageRole(target); err != nil || target.Mode != cluster.ModeActive {
+		if err := checkStorageRole(target); err != nil || target.Mode == cluster.ModeDraining || target.Mode == cluster.ModeDrained {
 			return err
+		} else if target.Mode == cluster.ModeRetired { // It accepts no copies already.
+			target.Mode = cluster.ModeDraining
+			return nil
 		}
 		target.Mode = cluster.ModeDraining
 		return checkDrainRisk(name, assessDrain(name, registered, observed), accepted)
@@ -134,6 +137,9 @@ func checkDrainRisk(name string, assessment api.DrainAssessment, accepted api.Dr
 
 func (g *gateway) undrainNode(writer http.ResponseWriter, request *http.Request) error {
 	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
+		if registered.IsRetired {
+			return api.NewProblem(http.StatusConflict, "storage node %q was removed or declared lost, which is final: drain it, remove it, and start it on formatted disks", registered.Name)
+		}
 		registered.Mode = cluster.ModeActive
 		return nil
 	})

@@ -36,7 +36,7 @@ func (s *server) listRemovals(ctx context.Context, request *control.ListRemovals
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		list.IsDrained = s.registration.Mode == cluster.ModeDrained
+		list.IsDrained = s.registration.Mode == cluster.ModeDrained || s.registration.IsRetired
 	}
 	return list, err
 }

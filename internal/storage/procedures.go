@@ -28,8 +28,6 @@ func (s *server) handleProcedures() {
 	handleProcedure(s, control.GetInventory, s.getInventory)
 	handleProcedure(s, control.VerifyCopy, s.verifyAvailableCopy)
 	handleProcedure(s, control.ListUnavailableCopies, s.listUnavailableCopies)
-	handleProcedure(s, control.WriteDirectoryRecord, s.writeDirectoryRecord)
-	handleProcedure(s, control.ReadDirectoryRecord, s.readDirectoryRecord)
 }
 
 // handleProcedure refuses calls for another node and all calls until the node is ready, and gives errors their codes.
@@ -89,7 +87,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		}
 		s.wasPolled.Store(true)
 	}
-	if poll.ClusterTime != 0 {
+	if poll.ClusterTime != 0 && poll.Node.Mode != cluster.ModeRetired { // Without the cluster's time, no marker expires before a salvage.
 		s.markers.SetClusterTime(time.Unix(poll.ClusterTime, 0))
 	}
 	s.mutex.Lock()

@@ -185,11 +185,15 @@ func (a *Auditor) restartAudits(view *health.View, includesAll bool) {
 	maps.DeleteFunc(a.states, func(id video.NodeID, _ *auditState) bool { return view.Get(id).Name == "" })
 	for _, server := range view.Registered {
 		state, isKnown := a.states[server.ID]
+		if server.Mode == cluster.ModeRetired { // Its audit, which deletes files, begins with its drain.
+			a.states[server.ID] = &auditState{isCounted: true, isReconciled: true, isRetired: true, session: server.Session}
+			continue
+		}
 		if !isKnown {
 			state = &auditState{}
 			a.states[server.ID] = state
 		}
-		if !isKnown || includesAll || state.session != server.Session {
+		if !isKnown || includesAll || state.isRetired || state.session != server.Session {
 			state.restart(server.Session)
 		}
 	}

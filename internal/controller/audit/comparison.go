@@ -34,7 +34,9 @@ type auditState struct {
 	isCounted bool
 	// isReconciled means that no file of the node waits to be adopted or retired.
 	isReconciled bool
-	unknown      fileSetDigest // of the files of versions that the catalog does not know
+	// isRetired means that the node is not audited.
+	isRetired bool
+	unknown   fileSetDigest // of the files of versions that the catalog does not know
 	// needsFullScan means that the node has new files that its own records do not account for. A file
 	// name has no video ID, so only a scan of all records can tell whether its version exists.
 	needsFullScan bool
@@ -54,8 +56,8 @@ func (s *auditState) countBuckets() (count int) {
 }
 
 func (s *auditState) restart(session uint64) {
-	s.isCounted = s.isCounted && s.session == session
-	s.session, s.isNarrowed, s.isReconciled = session, false, false
+	s.isCounted = s.isCounted && s.session == session && !s.isRetired
+	s.session, s.isNarrowed, s.isReconciled, s.isRetired = session, false, false, false
 	for index := range s.buckets {
 		s.buckets[index] = 0xff
 	}

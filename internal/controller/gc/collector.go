@@ -22,6 +22,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -240,13 +241,16 @@ func (c *Collector) prepareDeletion(ctx context.Context, retirements []catalog.S
 	return keys, isRemoved, nil
 }
 
-// DeleteCopies deletes files that are proven garbage. It returns the nodes that failed although
-// they are not down.
+// DeleteCopies deletes files that are proven garbage, except those of retired nodes, which are left to the audit
+// of their drain. It returns the nodes that failed although they are not down.
 func (c *Collector) DeleteCopies(ctx context.Context, keys map[video.NodeID][]video.CopyKey) map[video.NodeID]bool {
 	hasFailed := map[video.NodeID]bool{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for id, nodeKeys := range keys {
+		if c.config.Fleet.GetView().Get(id).Mode == cluster.ModeRetired {
+			continue
+		}
 		group.Go(func() {
 			for chunk := range slices.Chunk(nodeKeys, keysPerDeletion) {
 				_, err := health.Call(ctx, c.config.Fleet, id, deletionTimeout, control.DeleteCopies, &control.DeleteRequest{Fence: c.config.Catalog.Fence, Node: id, Keys: chunk})

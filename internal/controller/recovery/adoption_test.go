@@ -17,6 +17,7 @@ func (f *fixture) purgeAmbiguousVersion(record *video.Record) error {
 }
 
 func TestPurgeOfALaterAmbiguousVersionKeepsTheCurrentOne(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		first := f.uploadVideo("pilot", 1, 0)
 		backup := f.writeBackup()
@@ -35,6 +36,7 @@ func TestPurgeOfALaterAmbiguousVersionKeepsTheCurrentOne(t *testing.T) {
 }
 
 func TestCurrentVersionSurvivesWhatAPurgeOfAnEarlierReleaseHasLeft(t *testing.T) {
+	t.Parallel()
 	first, second := catalogtest.NewRecord("pilot", 1), catalogtest.NewRecord("pilot", 1)
 	first.FirstCreatedAt, second.CreatedAt = first.CreatedAt, first.CreatedAt.Add(time.Hour)
 	planner := videoPlanner{
@@ -52,6 +54,7 @@ func TestCurrentVersionSurvivesWhatAPurgeOfAnEarlierReleaseHasLeft(t *testing.T)
 }
 
 func TestVersionWithMarkersOnReturnedNodesIsNotPurged(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, 0)
@@ -61,14 +64,14 @@ func TestVersionWithMarkersOnReturnedNodesIsNotPurged(t *testing.T) {
 		require.Nil(f, f.runRebuilder())
 		f.setDownNodes(0, 0)
 		f.registerNodes()
-		require.ErrorContains(f, f.purgeAmbiguousVersion(record), "run vodstore catalog rebuild")
-		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
-		require.Nil(f, f.runRebuilder())
+		require.ErrorContains(f, f.purgeAmbiguousVersion(record), "run vodstore catalog salvage")
+		f.salvageAll()
 		f.requireCurrent(record)
 	})
 }
 
 func TestAdoptedVersionStaysRetainedAfterARebuild(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		adopted := f.storeFiles(catalogtest.NewRecord("pilot", 1))
 		adopted.CreatedAt = adopted.CreatedAt.Add(-time.Hour)
@@ -81,6 +84,7 @@ func TestAdoptedVersionStaysRetainedAfterARebuild(t *testing.T) {
 }
 
 func TestPurgedVersionIsNotAdopted(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
 		require.NoError(f, f.purgeAmbiguousVersion(record))
@@ -89,6 +93,7 @@ func TestPurgedVersionIsNotAdopted(t *testing.T) {
 }
 
 func TestAdoptionRestartsTheDrainsOfItsHomes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		expectedModes := map[string]cluster.Mode{"storage-1": cluster.ModeDraining, "storage-13": cluster.ModeDrained}
 		for name := range expectedModes {
@@ -108,6 +113,7 @@ func TestAdoptionRestartsTheDrainsOfItsHomes(t *testing.T) {
 }
 
 func TestAdoptionAfterARollbackStaysRetainedAfterARebuild(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		first, second := f.storeFiles(catalogtest.NewRecord("pilot", 1)), f.storeFiles(catalogtest.NewRecord("pilot", 1))
 		first.CreatedAt, second.CreatedAt = first.CreatedAt.Add(-2*time.Hour), second.CreatedAt.Add(-time.Hour)

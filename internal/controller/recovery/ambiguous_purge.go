@@ -17,10 +17,14 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// PurgeAmbiguousVersions retires the files of versions. It retires none if a rebuild would record one
-// of them, as it does with the markers of nodes that were declared lost and have returned.
+// PurgeAmbiguousVersions retires the files of versions. It retires none if markers prove the upload of one
+// of them, as those of retired nodes may.
 func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *http.Client, versions []*AmbiguousVersion) error {
-	pass, err := surveyRegisteredNodes(ctx, store, client)
+	registered, err := store.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	pass, err := surveyNodes(ctx, client, registered, registered)
 	if err != nil {
 		return err
 	}
@@ -28,12 +32,7 @@ func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client 
 	if err != nil {
 		return err
 	}
-	planner := videoPlanner{
-		retainUntil: time.Now().Add(catalog.RecoveredRetention),
-		checkPresence: func(version video.Version, home video.Copy) copyPresence {
-			return pass.checkPresence(ctx, version, home)
-		},
-	}
+	planner := pass.newReadOnlyPlanner(ctx)
 	commitOrders := map[video.Version]uint64{}
 	for _, version := range versions {
 		marked := evidence[version.ID]
@@ -44,8 +43,9 @@ func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client 
 		if err != nil {
 			return err
 		}
+		state.Takedown = nil // The last rebuild has applied it.
 		if slices.ContainsFunc(planner.planVideo(state, marked).Records, func(record *video.Record) bool { return record.Version == version.Version }) {
-			return fmt.Errorf("markers prove the upload of version %s of video %q, so nothing was purged: run vodstore catalog rebuild to recover it", version.Version, version.ID)
+			return fmt.Errorf("markers prove the upload of version %s of video %q, so nothing was purged: run vodstore catalog salvage, or adopt it", version.Version, version.ID)
 		}
 		commitOrders[version.Version] = marked.versions[version.Version].commitOrder
 	}
@@ -57,15 +57,11 @@ func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client 
 	return nil
 }
 
-// surveyRegisteredNodes returns a pass that can only read.
-func surveyRegisteredNodes(ctx context.Context, store *catalog.Catalog, client *http.Client) (*rebuildPass, error) {
-	registered, err := store.ListNodes(ctx)
-	if err != nil {
-		return nil, err
-	}
+// surveyNodes returns a pass that can only read. It lists the markers of sources, and finds files on all registered nodes.
+func surveyNodes(ctx context.Context, client *http.Client, registered, sources []cluster.Node) (*rebuildPass, error) {
 	pass := &rebuildPass{nodes: newNodeSet(client, registered), surveys: map[video.NodeID]*nodeSurvey{}}
 	var mutex sync.Mutex // guards pass.surveys
-	failures := forEachNode(pass.nodes.byID, func(id video.NodeID, _ cluster.Node) error {
+	failures := forEachNode(newNodeSet(client, sources).byID, func(id video.NodeID, _ cluster.Node) error {
 		survey, err := surveyNode(ctx, pass.nodes, id)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -75,8 +71,15 @@ func surveyRegisteredNodes(ctx context.Context, store *catalog.Catalog, client *
 	if err := joinFailures(failures); err != nil {
 		return nil, err
 	}
-	pass.coverage = measureCoverage(&catalog.RebuildState{}, slices.Collect(maps.Values(pass.nodes.byID)), pass.surveys)
+	pass.coverage = measureCoverage(&catalog.RebuildState{}, slices.Collect(maps.Values(pass.nodes.byID)), nil, pass.surveys)
 	return pass, nil
+}
+
+func (p *rebuildPass) newReadOnlyPlanner(ctx context.Context) *videoPlanner {
+	return &videoPlanner{
+		retainUntil:   time.Now().Add(catalog.RecoveredRetention),
+		checkPresence: func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
+	}
 }
 
 // readEvidence lists only the partitions of the IDs of versions.

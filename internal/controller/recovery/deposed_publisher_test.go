@@ -9,6 +9,7 @@ import (
 )
 
 func TestDeposedPublisherRemovesNoLaterNodeFromTheRoster(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		deposed := &Publisher{Catalog: f.catalog, Fleet: f.pollFleet()}
 		f.electController()

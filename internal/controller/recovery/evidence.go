@@ -25,6 +25,7 @@ type videoEvidence struct {
 	takedowns map[uint64]*catalog.Takedown
 	notices   map[uint64]video.MarkerNotice
 	hidings   map[uint64]*video.Hiding
+	denyList  *video.DenyList
 	// usedRequests has the latest video.UsedRequest of each ID. Their markers do not count for hasMarkers.
 	usedRequests map[video.Version]video.UsedRequest
 	hasMarkers   bool
@@ -94,6 +95,7 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	if marker.IsDiscarded {
 		return
 	}
+	evidence.denyList = video.SelectLaterDenyList(evidence.denyList, marker.DenyList)
 	if marker.IsDeleted {
 		evidence.deletionOrder = max(evidence.deletionOrder, marker.CommitOrder)
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnreadHomesRecoverAnOldVersionOnlyIfItMayBeReadable(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		for id, fileCount := range map[string]int{"deleted": 3, "readable": 4} {

@@ -34,6 +34,7 @@ func (f *fixture) describeVideo(id string) string {
 }
 
 func TestFirstRebuildDecidesAFailedWrite(t *testing.T) {
+	t.Parallel()
 	for name, write := range map[string]func(*fixture) error{
 		"upload": func(f *fixture) error {
 			return catalogtest.Commit(f.Context(), f.catalog, f.storeFiles(catalogtest.NewRecord("pilot", 1)))
@@ -63,6 +64,7 @@ func TestFirstRebuildDecidesAFailedWrite(t *testing.T) {
 }
 
 func TestDiscardingEveryLogInTurnLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		kept, deleted := f.uploadVideo("kept", 1, 0), f.uploadVideo("deleted", 1, 0)
@@ -79,6 +81,7 @@ func TestDiscardingEveryLogInTurnLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 func TestRebuildReplacesTheDiscardedMarkersOfHomes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		kept := f.uploadVideo("kept", 1, 0)
 		f.recoverWithoutNodes(1, 4)
@@ -98,6 +101,7 @@ func TestRebuildReplacesTheDiscardedMarkersOfHomes(t *testing.T) {
 }
 
 func TestIncarnationsIncreaseWhateverTheOperatorsClockSays(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.setDownNodes(1, 4)
@@ -116,6 +120,7 @@ func TestIncarnationsIncreaseWhateverTheOperatorsClockSays(t *testing.T) {
 }
 
 func TestUnreadTakedownDeletesNoLaterUploadWhateverItsOrderIs(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.setDownNodes(5, nodeCount)
@@ -131,6 +136,7 @@ func TestUnreadTakedownDeletesNoLaterUploadWhateverItsOrderIs(t *testing.T) {
 }
 
 func TestHidingInAnIncarnationFromAWrongClockIsNotDiscarded(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		f.setPatterns(record, "poster.jpg")
@@ -144,11 +150,12 @@ func TestHidingInAnIncarnationFromAWrongClockIsNotDiscarded(t *testing.T) {
 		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}))
 		f.setDownNodes(5, 5)
 		require.Nil(f, f.runRebuilder())
-		require.NotEqual(f, []string{"poster.jpg"}, f.getPatterns(record))
+		require.False(f, f.isServed(record, "poster.jpg"))
 	})
 }
 
 func TestUploadThatOnlyTheCatalogKnowsSurvivesTheNextRebuild(t *testing.T) {
+	t.Parallel()
 	for _, firstMarkedNode := range []video.NodeID{1, 20} { // 4 homes, and 4 other nodes
 		t.Run(fmt.Sprint(firstMarkedNode), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {

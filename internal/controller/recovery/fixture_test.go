@@ -239,3 +239,9 @@ func (f *fixture) getPatterns(record *video.Record) []string {
 }
 
 func (f *fixture) deleteVideo(id string) { require.NoError(f, f.catalog.DeleteVideo(f.Context(), id)) }
+
+func (f *fixture) isServed(record *video.Record, filePath string) bool {
+	files, err := f.catalog.GetServedFiles(f.Context(), record.Reference())
+	require.NoError(f, err)
+	return files.Contains(filePath)
+}

@@ -27,6 +27,7 @@ func (f *fixture) moveFragment(record *video.Record, fragment uint8, node video.
 }
 
 func TestRebuildRecoversLostMovesAndRetiresNothing(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		backup, backedUp := f.writeBackup(), record.Homes
@@ -57,6 +58,7 @@ func TestRebuildRecoversLostMovesAndRetiresNothing(t *testing.T) {
 }
 
 func TestRebuildReferencesNoCopyThatMayBeDeleted(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		ctx, record := f.Context(), f.uploadVideo("pilot", 1, 0)
 		expected := record.Homes
@@ -94,6 +96,7 @@ func TestRebuildReferencesNoCopyThatMayBeDeleted(t *testing.T) {
 }
 
 func TestRebuildDoesNotReduceTheAvailableHomes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		backup, expected := f.writeBackup(), record.Homes
@@ -106,6 +109,7 @@ func TestRebuildDoesNotReduceTheAvailableHomes(t *testing.T) {
 }
 
 func TestChosenHomesAreOnDistinctNodes(t *testing.T) {
+	t.Parallel()
 	recorded := catalogtest.NewRecord("pilot", 1).Homes
 	moved, extra := video.Copy{Node: 2, Fragment: 0, ID: 7}, video.Copy{Node: 3, Fragment: 1, ID: 9}
 	expected := recorded
@@ -114,6 +118,7 @@ func TestChosenHomesAreOnDistinctNodes(t *testing.T) {
 }
 
 func TestLatestCopyGivesWayToATwelfthHome(t *testing.T) {
+	t.Parallel()
 	expected := catalogtest.NewRecord("pilot", 1).Homes
 	latest := []video.Copy{{Node: 2, Fragment: 0, ID: 7}, {Node: 1, Fragment: 2, ID: 8}}
 	require.Equal(t, expected, chooseHomes(nil, append(latest, expected[:]...)))

@@ -23,6 +23,7 @@ func (f *fixture) startEmptyCatalog() *memoryetcd.Store {
 }
 
 func TestHidingBeforeTheIncarnationOfAForcedRecoveryIsApplied(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		f.setPatterns(record, "poster.jpg")
@@ -37,7 +38,7 @@ func TestHidingBeforeTheIncarnationOfAForcedRecoveryIsApplied(t *testing.T) {
 		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}))
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
 		require.Nil(f, f.runRebuilder())
-		require.NotEqual(f, []string{"poster.jpg"}, f.getPatterns(record))
+		require.False(f, f.isServed(record, "poster.jpg"))
 	})
 }
 
@@ -63,6 +64,7 @@ func (f *fixture) requireRebuildAfterOutdatedRegistry(runController func(*memory
 }
 
 func TestRebuildAwaitsTheNodesThatAnInterruptedForcedRecoveryLacks(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		var publishErr, readErr error
 		f.requireRebuildAfterOutdatedRegistry(func(store *memoryetcd.Store) {
@@ -76,6 +78,7 @@ func TestRebuildAwaitsTheNodesThatAnInterruptedForcedRecoveryLacks(t *testing.T)
 }
 
 func TestRebuildAwaitsTheNodesThatARestoredSnapshotLacks(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.requireRebuildAfterOutdatedRegistry(func(*memoryetcd.Store) { f.publishMarkers() })
 
@@ -90,6 +93,7 @@ func TestRebuildAwaitsTheNodesThatARestoredSnapshotLacks(t *testing.T) {
 }
 
 func TestControllerFinishesAnInterruptedRebuildCommand(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		store, ids := f.startEmptyCatalog(), []string{"a", "b", "c", "d", "e", "f"}
@@ -113,6 +117,7 @@ func TestControllerFinishesAnInterruptedRebuildCommand(t *testing.T) {
 }
 
 func TestIntactNodeRegainsItsIDFromAnEmptyNode(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, 0)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRebuiltRecordNamesNoCopyThatHasMovedToAnUnreadNode(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, 0)
@@ -27,6 +28,7 @@ func TestRebuiltRecordNamesNoCopyThatHasMovedToAnUnreadNode(t *testing.T) {
 }
 
 func TestRecordKeepsTheMissingHomesWithoutWhichItIsUnreadable(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		for _, home := range record.Homes[:video.ParityFragments+1] {
@@ -66,6 +68,7 @@ func (f *fixture) deleteFiles(record *video.Record, copies []video.Copy) {
 }
 
 func TestRestoredRecordNamesNoDeletedExtraCopy(t *testing.T) {
+	t.Parallel()
 	const intactNode, unreadNode, partlyReadNode, emptiedNode = 13, 14, 15, 16
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
@@ -100,6 +103,7 @@ func TestRestoredRecordNamesNoDeletedExtraCopy(t *testing.T) {
 }
 
 func TestUnreadableRecordKeepsItsMissingExtraCopies(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record, extras := f.uploadVideo("pilot", 1, 0), newExtraCopies(13)
 		f.addExtraCopies(record, extras...)

@@ -27,6 +27,7 @@ func (f *fixture) claimNoticeVersions(id string) (versions []video.Version) {
 }
 
 func TestPublishedRemovalKeepsItsPurgeNotice(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.catalog.EnablePurgeNotices(catalog.PurgeDelay)
 		record := f.uploadVideo("pilot", 1, 0)
@@ -40,6 +41,7 @@ func TestPublishedRemovalKeepsItsPurgeNotice(t *testing.T) {
 }
 
 func TestSlowDeleteMarksTheNoticesOfTheController(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.catalog.EnablePurgeNotices(catalog.PurgeDelay)
 		f.uploadVideo("pilot", 1, 0)
@@ -65,6 +67,7 @@ func TestSlowDeleteMarksTheNoticesOfTheController(t *testing.T) {
 }
 
 func TestPurgeMarksTheNoticeOfAnEarlierFailedPurge(t *testing.T) {
+	t.Parallel()
 	var versions []video.Version
 	runWithFixture(t, func(f *fixture) {
 		f.catalog.EnablePurgeNotices(catalog.PurgeDelay)

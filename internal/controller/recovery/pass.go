@@ -63,12 +63,14 @@ func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount in
 		listed.addStoredIDs(string(storedIDs[partition]))
 		writeBack := newMarkerWriteBack(p.sender, p.surveys)
 		discarded := p.coverage.listDiscardedLogs(p.catalog.Fence.Incarnation, partition, partitionCount)
+		hasLostNodes := len(p.coverage.lost) > 0
 		applying.Go(func() error {
 			if err := p.applyMarkers(ctx, listed, writeBack); err != nil {
 				return err
 			}
 			// Unless a log is discarded, no marker loses a holder, so a fleet that cannot write may still serve.
-			if err := writeBack.finish(ctx); err != nil && len(discarded) > 0 {
+			// After a declaration of lost nodes, fewer than a quorum may remain.
+			if err := writeBack.finish(ctx); err != nil && (hasLostNodes && len(p.sender.failures) > 0 || !hasLostNodes && len(discarded) > 0) {
 				return err
 			}
 			return p.updateState(ctx, func(state *catalog.RebuildState) {
@@ -196,7 +198,9 @@ func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket, writ
 }
 
 func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, home video.Copy) copyPresence {
-	if _, isExpected := p.coverage.expected[home.Node]; !isExpected || p.coverage.isRemoved[home.Node] {
+	// A retired node's files count, although its markers do not.
+	_, isUp := p.nodes.byID[home.Node]
+	if !isUp && !p.coverage.retired[home.Node].IsLost && (p.coverage.expected[home.Node] == "" || p.coverage.isRemoved[home.Node]) {
 		return copyAbsent
 	} else if _, hasFailed := p.hasFailed.Load(home.Node); hasFailed {
 		return copyUnreachable

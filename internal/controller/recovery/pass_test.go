@@ -50,6 +50,7 @@ func (f *fixture) listVersions() map[video.Reference]string {
 }
 
 func TestRebuildReproducesRandomHistories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		runWithFixture(t, func(f *fixture) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -77,6 +78,7 @@ func TestRebuildReproducesRandomHistories(t *testing.T) {
 }
 
 func TestRebuildResumesAfterItsLastPartition(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		for index := range 30 {
 			f.uploadVideo(fmt.Sprint("video-", index), 1, 0)
@@ -108,6 +110,7 @@ func TestRebuildResumesAfterItsLastPartition(t *testing.T) {
 }
 
 func TestRebuildRecoversLongPatternsAndPendingNotices(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		claimNotices := func() (ids []string) {
 			time.Sleep(time.Minute)
@@ -139,6 +142,7 @@ func TestRebuildRecoversLongPatternsAndPendingNotices(t *testing.T) {
 }
 
 func TestWrongClocksOrderNothing(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		backup, early := f.writeBackup(), f.uploadVideo("pilot", 1, 5*time.Second)
 		f.uploadVideo("pilot", 1, 0)
@@ -153,6 +157,7 @@ func TestWrongClocksOrderNothing(t *testing.T) {
 }
 
 func TestExpiredDeletionRevivesNoPath(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		deleted, leadership := f.uploadVideo("pilot", 1, 0), f.electController()
 		f.deleteVideo("pilot")
@@ -170,6 +175,7 @@ func TestExpiredDeletionRevivesNoPath(t *testing.T) {
 
 // v0.5.0 gave an upload after a deletion a lower order if the deleted version's gateway had a fast clock.
 func TestUnprovenDeletionKeepsTheFilesOfALowerOrder(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		deleted, later := catalogtest.NewRecord("pilot", 1), f.storeFiles(catalogtest.NewRecord("pilot", 1))
 		for _, home := range later.Homes {
@@ -190,6 +196,7 @@ func TestUnprovenDeletionKeepsTheFilesOfALowerOrder(t *testing.T) {
 }
 
 func TestCommitOrderIncreasesUnderASlowClock(t *testing.T) {
+	t.Parallel()
 	now := time.Now()
 	replaced, successor := &video.Record{CreatedAt: now, Generation: 5}, &video.Record{CreatedAt: now.Add(-time.Hour), Generation: 1}
 	successor.OrderAfter(replaced, successor.CreatedAt)

@@ -167,6 +167,9 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 			recovery.Notices = append(recovery.Notices, notice)
 		}
 	}
+	if later := video.SelectLaterDenyList(state.DenyList, evidence.denyList); later != state.DenyList {
+		recovery.DenyList = later
+	}
 	for _, hiding := range evidence.hidings {
 		recovery.Hidings = append(recovery.Hidings, hiding)
 	}

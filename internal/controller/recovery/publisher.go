@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -84,7 +83,7 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	// A draining node may have replaced the unreachable witnesses of any video, and those may still be unreachable.
 	var fallbackRing markers.Ring
 	if canEndDrains && slices.ContainsFunc(view.Registered, func(server *health.Server) bool {
-		return server.Mode == cluster.ModeDraining && p.IsWitness(server.ID)
+		return server.Mode == cluster.ModeDraining && !server.IsRetired && p.IsWitness(server.ID)
 	}) {
 		clear(p.published)
 		fallbackRing = markers.NewRing(slices.DeleteFunc(upNodes, func(node cluster.Node) bool {
@@ -155,13 +154,19 @@ func (p *Publisher) hasRosterQuorum(view *health.View, limit catalog.RosterLimit
 }
 
 // confirmListedNodes clears IsUnlisted of the nodes that the roster lists again, once every rebuild would wait for them.
+// It also corrects the registrations of retired nodes that run v0.7.0.
 func (p *Publisher) confirmListedNodes(ctx context.Context, view *health.View) error {
 	for _, server := range view.Registered {
-		if !server.IsUnlisted || !slices.Contains(p.roster.Returns, newNodeReturn(server)) || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit()) {
+		needsRetirement := p.roster.Retired.Contains(server.ID) && !server.IsRetired
+		if !needsRetirement && (!server.IsUnlisted || p.roster.Names[server.ID] == "" || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit())) {
 			continue
 		}
 		_, err := p.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
-			stored.IsUnlisted = stored.IsUnlisted && (stored.ID != server.ID || stored.Revision != server.Revision)
+			if stored.ID == server.ID && stored.Revision == server.Revision {
+				if stored.IsUnlisted = false; needsRetirement {
+					stored.Retire()
+				}
+			}
 			return nil
 		})
 		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
@@ -171,10 +176,9 @@ func (p *Publisher) confirmListedNodes(ctx context.Context, view *health.View) e
 	return nil
 }
 
-// updateRoster lists the registered nodes, and those that the last rebuild neither read nor gave up.
-// It omits the removed nodes that a backup has registered again, until they return or are undrained.
+// updateRoster lists the registered nodes, and those that the last rebuild did not read, except the retired ones.
 func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
-	// v0.6.0 drops the state's Incarnation. The fence is read first, so that a complete state proves the end of its rebuild.
+	// The fence is read first, so that a complete state proves the end of its rebuild.
 	fence, err := p.Catalog.GetFence(ctx)
 	if err != nil {
 		return err
@@ -187,7 +191,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
 	roster.RebuiltIncarnation = &fence.Incarnation
-	if roster.Returns, err = p.Catalog.ListNodeReturns(ctx, fence.Incarnation); err != nil {
+	if roster.Retired, err = p.Catalog.ListRetiredNodes(ctx); err != nil {
 		return err
 	}
 	for id, name := range state.UnreadNodes {
@@ -195,31 +199,15 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 			roster.Names[id] = name
 		}
 	}
-	var newReturns []cluster.NodeReturn
 	for _, server := range view.Registered {
 		roster.LastNodeID = max(roster.LastNodeID, server.ID)
-		hasReturned := slices.ContainsFunc(roster.Returns, func(entry cluster.NodeReturn) bool { return entry.ID == server.ID })
-		// A backup's IsUnlisted is outdated if the last rebuild has expected the node.
-		if server.IsUnlisted && !hasReturned && !server.IsUp() && server.IsLeaving() && !slices.Contains(state.AppliedNodes, server.ID) {
-			continue
-		}
-		roster.Names[server.ID] = server.Name
-		// A lost node that starts on empty directories gets its ID without IsUnlisted.
-		if server.IsUnlisted && !slices.Contains(roster.Returns, newNodeReturn(server)) || !hasReturned && slices.Contains(state.LostNodes, server.ID) {
-			newReturns = append(newReturns, newNodeReturn(server))
+		// A restore by v0.7.0 has left the nodes that were removed after its backup in this state.
+		if !server.IsUnlisted || server.IsUp() || !server.IsLeaving() || slices.Contains(state.AppliedNodes, server.ID) {
+			roster.Names[server.ID] = server.Name
 		}
 	}
-	if len(view.Registered) > 0 && !slices.ContainsFunc(roster.Returns, func(entry cluster.NodeReturn) bool { return entry.ID == cluster.UnrecordedReturnsID }) {
-		newReturns = append(newReturns, cluster.NodeReturn{ID: cluster.UnrecordedReturnsID, Revision: rand.Int64()})
-	}
-	if len(newReturns) > 0 {
-		// After a failure, as in a full shard, the nodes keep IsUnlisted, and markers are still published.
-		err := p.Catalog.AddNodeReturns(ctx, fence.Incarnation, newReturns)
-		if loop.LogFailure(ctx, p.Logger, "recording returned storage nodes", err); err == nil {
-			roster.Returns = append(roster.Returns, newReturns...)
-		}
-	}
-	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) || !slices.Equal(roster.Returns, p.roster.Returns) {
+	maps.DeleteFunc(roster.Names, func(id video.NodeID, _ string) bool { return roster.Retired.Contains(id) })
+	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) || !maps.Equal(roster.Retired, p.roster.Retired) {
 		if roster.LastAssignedNodeID, err = p.Catalog.GetLastNodeID(ctx); err != nil {
 			return err
 		}
@@ -232,10 +220,6 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
 	}
 	return nil
-}
-
-func newNodeReturn(server *health.Server) cluster.NodeReturn {
-	return cluster.NodeReturn{ID: server.ID, Revision: server.Revision}
 }
 
 // sendRosterAndMarkers leaves a node that fails for the next call. It tolerates as many as a rebuild does, and any

@@ -59,6 +59,7 @@ func (f *fixture) restoreRemovedNodes() (backup []byte) {
 }
 
 func TestRebuildAwaitsNoRemovedNodeThatABackupHasRegistered(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		backup := f.restoreRemovedNodes()
 		for _, rebuildCatalog := range []func(){f.rebuildRunningCatalog, func() { f.recoverCatalog(f.writeBackup()) }, func() { f.recoverCatalog(backup) }} {
@@ -69,38 +70,9 @@ func TestRebuildAwaitsNoRemovedNodeThatABackupHasRegistered(t *testing.T) {
 	})
 }
 
-func TestReturnedNodeCountsTowardAQuorumOnlyOnceRebuildsAwaitIt(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.restoreRemovedNodes()
-		outdatedBackup, returned := f.writeBackup(), []video.NodeID{1, 2, 3, 4, 5}
-		f.setUpNodes(returned)
-		f.registerNodes()
-		require.ErrorIs(f, catalogtest.Commit(f.Context(), f.catalog, f.storeFiles(catalogtest.NewRecord("early", 1))), catalog.ErrTooFewMarkers)
-		f.runPublisher(&Publisher{}) // No node that a rebuild awaits receives this roster.
-		require.ErrorIs(f, catalogtest.Commit(f.Context(), f.catalog, f.storeFiles(catalogtest.NewRecord("second", 1))), catalog.ErrTooFewMarkers)
-
-		f.setDownNodes(0, 0)
-		f.runPublisher(&Publisher{})
-		f.setUpNodes(returned)
-		record := f.uploadVideo("pilot", 1, 0)
-		requireAwaited := func(backup []byte) {
-			f.setDownNodes(1, 5)
-			f.publishMarkers()
-			f.replaceCatalog(backup)
-			status := f.runRebuilder()
-			require.NotNil(f, status)
-			require.Len(f, status.AwaitedNodes, len(returned))
-			f.setDownNodes(0, 0)
-			require.Nil(f, f.runRebuilder())
-			f.requireCurrent(record)
-		}
-		requireAwaited(outdatedBackup)
-		requireAwaited(nil)
-	})
-}
-
 // The delete reaches neither the homes nor the witnesses, and the drains change the range of no witness.
 func TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes(t *testing.T) {
+	t.Parallel()
 	for holderCount, expectedErr := range map[int]error{4: catalog.ErrTooFewMarkers, 5: nil} {
 		t.Run(fmt.Sprint("holderCount=", holderCount), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -139,7 +111,8 @@ func TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes(t *testing.T) {
 	}
 }
 
-func TestRemovedNodeThatRegistersAgainCountsOnlyOnceARosterListsIt(t *testing.T) {
+func TestRemovedNodeThatRegistersAgainCountsTowardNoQuorum(t *testing.T) {
+	t.Parallel()
 	for _, hasLostCatalog := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasLostCatalog=", hasLostCatalog), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -155,10 +128,6 @@ func TestRemovedNodeThatRegistersAgainCountsOnlyOnceARosterListsIt(t *testing.T)
 				}
 				f.setUpNodes(returned)
 				f.registerNodes()
-				for _, id := range returned {
-					f.setNodeMode(id, cluster.ModeActive)
-				}
-				f.attachGateway()
 				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
 				_, err := PublishRemovals(f.Context(), f.catalog, f.pollFleet(), f.catalog.GetShardIndex("pilot"), []video.Reference{record.Reference()})
 				require.ErrorContains(f, err, "stored on 0 storage nodes")
@@ -166,7 +135,7 @@ func TestRemovedNodeThatRegistersAgainCountsOnlyOnceARosterListsIt(t *testing.T)
 				f.setDownNodes(0, 0)
 				f.runPublisher(&Publisher{})
 				f.setUpNodes(returned)
-				f.uploadVideo("later", 1, 0)
+				require.ErrorIs(f, catalogtest.Commit(f.Context(), f.catalog, f.storeFiles(catalogtest.NewRecord("later", 1))), catalog.ErrTooFewMarkers)
 			})
 		})
 	}
@@ -214,6 +183,7 @@ func (f *fixture) loseCatalogAfterRemoval(ids, downNodes []video.NodeID) {
 
 // The fallback nodes join while the witnesses are down, so no remaining roster lists them.
 func TestDrainPreservesAHideWhileItsWitnessesAreDown(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record, witnesses := f.storeFilesOnWitnesses()
@@ -231,6 +201,7 @@ func TestDrainPreservesAHideWhileItsWitnessesAreDown(t *testing.T) {
 }
 
 func TestDrainEndsOnceOtherNodesReplaceUnwritableWitnesses(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		publisher := &Publisher{}
 		f.runPublisher(publisher)
@@ -266,6 +237,7 @@ func TestDrainEndsOnceOtherNodesReplaceUnwritableWitnesses(t *testing.T) {
 }
 
 func TestDrainAwaitsTheMarkersOfANodeThatJoinedDuringAnOutage(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		publisher := &Publisher{}
 		f.runPublisher(publisher)
@@ -282,6 +254,7 @@ func TestDrainAwaitsTheMarkersOfANodeThatJoinedDuringAnOutage(t *testing.T) {
 }
 
 func TestDrainPreservesAFirstUploadWhoseMarkersAreOnFallbackNodes(t *testing.T) {
+	t.Parallel()
 	for _, isRetried := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRetried=", isRetried), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -304,22 +277,4 @@ func TestDrainPreservesAFirstUploadWhoseMarkersAreOnFallbackNodes(t *testing.T) 
 			})
 		})
 	}
-}
-
-// The Publisher clears no IsUnlisted during a rebuild.
-func TestRebuildAppliesAHideOnLostNodesThatHaveJustReturned(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.publishMarkers()
-		record := f.uploadVideo("pilot", 1, 0)
-		f.setPatterns(record, "poster.jpg")
-		f.recoverWithLostNodes(nodeCount - 5)
-		f.setDownNodes(0, 0)
-		f.registerNodes()
-		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
-		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}))
-		f.setDownNodes(nodeCount, nodeCount)
-		require.Nil(f, f.runRebuilder())
-		f.requireCurrent(record)
-		require.Equal(f, video.ExcludePatterns([]string{"poster.jpg"}, []string{"poster.jpg"}), f.getPatterns(record))
-	})
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestDeposedControllerReportsNoProgressOfTheNextRebuild(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.replaceCatalog(nil)
 		rebuilder := &Rebuilder{Catalog: f.electController()}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -126,10 +125,18 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if hasConflict, err := r.reassignNodeIDs(ctx, view.ListNodes()); err != nil || hasConflict {
 		return err
 	}
+	retired, err := r.Catalog.ListRetiredNodes(ctx)
+	if err != nil {
+		return err
+	}
+	covered := measureCoverage(state, view.ListNodes(), findRetiredNodes(retired, r.surveys), r.surveys)
+	// Until then, a retired node that has registered in the new catalog counts toward the quorum of a takedown.
+	if err := r.storeRetiredNodes(ctx, covered); err != nil {
+		return err
+	}
 	if last := findLastIncarnation(r.surveys); last > r.Catalog.Fence.Incarnation {
 		return r.beginIncarnationAfter(ctx, last)
 	}
-	covered := measureCoverage(state, view.ListNodes(), r.surveys)
 	if covered.rebuiltIncarnation == r.Catalog.Fence.Incarnation && state.HasPendingPartitions() {
 		return r.restartRestoredRebuild(ctx)
 	}
@@ -138,38 +145,44 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 		return nil
 	}
 	if state.AppliedPartitionCount == 0 {
-		state.PartitionCount = countPartitions(r.surveys, r.Catalog.ShardCount())
+		state.PartitionCount = countPartitions(covered.surveys, r.Catalog.ShardCount())
 	}
 	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
-		stored.HasUnlistedNodes = covered.hasUnlistedNodes()
+		if stored.HasUnlistedNodes = covered.hasUnlistedNodes(); isRunning {
+			stored.RetiringNodes = covered.retiring
+		}
 		stored.DiscardedLogs = stored.DiscardedLogs.Merge(covered.discardedLogs)
 	})
 	if err != nil || !isRunning {
 		return err
 	}
 	sender := &markerSender{fleet: r.Fleet, timeout: callTimeout}
-	pass, startedAt := &rebuildPass{catalog: r.Catalog, sender: sender, nodes: nodes, surveys: r.surveys, coverage: covered, updateState: r.updateState}, time.Now()
+	pass, startedAt := &rebuildPass{catalog: r.Catalog, sender: sender, nodes: nodes, surveys: covered.surveys, coverage: covered, updateState: r.updateState}, time.Now()
 	// Markers replace these keys, as they do in a rebuild without a backup.
 	passContext := catalog.SkipUndecodableKeys(ctx, func(failure *catalog.DecodeError) {
 		r.Logger.Error("rebuilding without a catalog key that cannot be decoded", "error", failure)
 	})
-	if err := pass.run(passContext, state.AppliedPartitionCount, state.PartitionCount); err != nil {
+	err = pass.run(passContext, state.AppliedPartitionCount, state.PartitionCount)
+	maps.DeleteFunc(r.surveys, func(id video.NodeID, _ *nodeSurvey) bool { return covered.surveys[id] == nil }) // The pass has dropped those that failed.
+	if err != nil {
 		return err
 	}
+	r.retireAbsentNodes(view, covered)
 	if err := r.publishRoster(ctx, covered); err != nil {
 		return err
 	}
-	if err := r.applyHidings(ctx, view); err != nil {
+	if err := r.storeRetiredNodes(ctx, covered); err != nil {
 		return err
 	}
-	if err := r.drainRemovedNodes(ctx, view, covered); err != nil {
+	if err := r.applyHidings(ctx, view, covered); err != nil {
 		return err
 	}
-	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), covered.lastNodeID); err != nil {
+	lastID := slices.Max(slices.AppendSeq([]video.NodeID{covered.lastNodeID}, maps.Keys(covered.retired)))
+	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), lastID); err != nil {
 		return err
 	}
-	r.Logger.Info("catalog rebuilt from markers", "node_count", len(r.surveys), "unread_node_count", len(covered.unread), "seconds", time.Since(startedAt).Seconds(),
+	r.Logger.Info("catalog rebuilt from markers", "node_count", len(covered.surveys), "unread_node_count", len(covered.unread), "seconds", time.Since(startedAt).Seconds(),
 		"recovered_versions", pass.recoveredCount.Load(), "deleted_versions", pass.deletedCount.Load())
 	state.IsIncomplete = false
 	return nil
@@ -197,11 +210,11 @@ func (r *Rebuilder) restartRestoredRebuild(ctx context.Context) error {
 	return r.Catalog.BeginIncarnation(ctx)
 }
 
-func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
-	// The roster lists every node that is up, so all count toward the quorum.
-	nodes := view.ListNodes()
+func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View, covered *coverage) error {
+	// The roster lists every other node that is up, so all count toward the quorum.
+	nodes := slices.DeleteFunc(view.ListNodes(), func(node cluster.Node) bool { return covered.retired.Contains(node.ID) })
 	for index := range nodes {
-		nodes[index].IsUnlisted = false
+		nodes[index].IsUnlisted, nodes[index].IsRetired = false, false
 	}
 	writer := markers.NewWriter(r.Client, nodes)
 	return r.Catalog.ApplyHidings(ctx, func(ctx context.Context, batch catalog.MarkerBatch) error {
@@ -210,27 +223,26 @@ func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
 	})
 }
 
-// drainRemovedNodes drains the absent nodes that a backup has registered again, but no roster lists.
-// Until they are drained, each counts as a failed node for every delete. Later rosters omit them until they return.
-func (r *Rebuilder) drainRemovedNodes(ctx context.Context, view *health.View, covered *coverage) error {
+// retireAbsentNodes moves the lost nodes from covered.expected to covered.retired. It also retires the absent nodes
+// that a backup has registered again although no roster lists them, because v0.7.0 or an earlier release has removed them.
+// It must follow the pass, which has copied the remaining markers of the writes that these nodes had stored.
+func (r *Rebuilder) retireAbsentNodes(view *health.View, covered *coverage) {
+	retireNode := func(id video.NodeID, name string, isLost bool) {
+		covered.retired[id] = cluster.RetiredNode{Name: name, Incarnation: r.Catalog.Fence.Incarnation, RetiredAt: r.Catalog.Now().Unix(), IsLost: isLost, MayAnswer: isLost}
+		delete(covered.expected, id)
+	}
 	for _, server := range view.Registered {
-		if _, isExpected := covered.expected[server.ID]; isExpected || r.Fleet.GetView().Get(server.ID).IsUp() {
-			continue
-		}
-		_, err := r.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
-			if stored.ID != server.ID {
-				return nil
-			}
-			if stored.IsUnlisted = true; !stored.IsLeaving() {
-				stored.Mode = cluster.ModeDraining
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-			return err
+		if covered.expected[server.ID] == "" && !covered.retired.Contains(server.ID) && !r.Fleet.GetView().Get(server.ID).IsUp() {
+			retireNode(server.ID, server.Name, false)
 		}
 	}
-	return nil
+	for _, id := range covered.retiring {
+		retireNode(id, covered.expected[id], !covered.isRemoved[id])
+	}
+}
+
+func (r *Rebuilder) storeRetiredNodes(ctx context.Context, covered *coverage) error {
+	return r.Catalog.SetRetiredNodes(ctx, covered.retired, func(id video.NodeID) bool { return r.Fleet.GetView().Get(id).IsUp() })
 }
 
 // publishRoster tells every later rebuild which nodes to wait for and which logs to ignore,
@@ -241,19 +253,17 @@ func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error 
 		return err
 	}
 	roster := cluster.Roster{
-		Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit,
+		Names: covered.expected, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit, Retired: covered.retired,
 		DiscardedLogs: state.DiscardedLogs, RebuiltIncarnation: &r.Catalog.Fence.Incarnation,
 	}
-	for id, name := range covered.expected {
-		if !covered.isRemoved[id] {
-			roster.Names[id], roster.LastNodeID = name, max(roster.LastNodeID, id)
-		}
+	for id := range covered.expected {
+		roster.LastNodeID = max(roster.LastNodeID, id)
 	}
-	failures := forEachNode(r.surveys, func(id video.NodeID, _ *nodeSurvey) error {
+	failures := forEachNode(covered.surveys, func(id video.NodeID, _ *nodeSurvey) error {
 		return sendRoster(ctx, r.Fleet, id, roster, id <= covered.lastNodeID) // A node that no roster has listed has lost none.
 	})
-	switch err := checkQuorum(slices.Collect(maps.Keys(r.surveys)), failures); {
-	case err != nil && len(failures) > 0 && len(state.DiscardedLogs) > 0:
+	switch err := checkQuorum(slices.Collect(maps.Keys(covered.surveys)), failures); {
+	case err != nil && len(failures) > 0 && len(state.DiscardedLogs)+len(state.LostNodes) > 0:
 		return fmt.Errorf("write the roster: %w", err)
 	case err != nil || len(roster.Names) < video.TotalFragments:
 		return nil

@@ -16,6 +16,7 @@ import (
 )
 
 func TestCatalogRefusesClientsUntilAtMostFourNodesAreUnread(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*fixture) (backup []byte){
 		"backup":                 (*fixture).writeBackup,
 		"roster":                 func(f *fixture) []byte { f.publishMarkers(); return nil },
@@ -54,6 +55,7 @@ func TestCatalogRefusesClientsUntilAtMostFourNodesAreUnread(t *testing.T) {
 }
 
 func TestOnlyTheOperatorEndsTheWaitForLostNodes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 10, 0)
@@ -71,6 +73,7 @@ func TestOnlyTheOperatorEndsTheWaitForLostNodes(t *testing.T) {
 }
 
 func TestDeleteDuringARebuildCoversVersionsThatAreFoundLater(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, time.Hour)
@@ -90,6 +93,7 @@ func TestDeleteDuringARebuildCoversVersionsThatAreFoundLater(t *testing.T) {
 }
 
 func TestLateNodeChangesNothing(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		f.setPatterns(record, "poster.jpg")
@@ -107,6 +111,7 @@ func TestLateNodeChangesNothing(t *testing.T) {
 }
 
 func TestTakedownsOutliveTheNodesThatRecordedThem(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		hidden, deleted, purged := f.uploadVideo("hidden", 1, 0), f.uploadVideo("deleted", 1, 0), f.uploadVideo("purged", 1, 0)
 		f.uploadVideo("purged", 1, 0)
@@ -130,6 +135,7 @@ func TestTakedownsOutliveTheNodesThatRecordedThem(t *testing.T) {
 }
 
 func TestDeleteIsAcknowledgedOnlyWithFiveMarkers(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
 		backup := f.writeBackup()
@@ -145,6 +151,7 @@ func TestDeleteIsAcknowledgedOnlyWithFiveMarkers(t *testing.T) {
 
 // The fixture's nodes, like those of v0.5.0, accept the markers of any incarnation.
 func TestWriteThatARebuildHasMissedIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	for name, write := range map[string]func(f *fixture, retained *video.Record) error{
 		"upload": func(f *fixture, _ *video.Record) error {
 			return catalogtest.Commit(f.Context(), f.catalog, catalogtest.NewRecord("pilot", 1))
@@ -182,6 +189,7 @@ func TestWriteThatARebuildHasMissedIsNotAcknowledged(t *testing.T) {
 }
 
 func TestRepeatedCommitMarksThePatternsThatItHasKept(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.setPatterns(f.uploadVideo("pilot", 1, 0), "poster.jpg")
 		record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
@@ -198,16 +206,17 @@ func TestRepeatedCommitMarksThePatternsThatItHasKept(t *testing.T) {
 	})
 }
 
-func TestRebuildDrainsNodesThatWereRemovedAfterTheBackup(t *testing.T) {
+func TestRebuildDropsTheRegistrationsOfNodesThatWereRemovedAfterTheBackup(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		backup := f.writeBackup()
-		require.NoError(f, f.catalog.RemoveNode(f.Context(), "storage-1", func(cluster.Node) error { return nil }))
+		f.removeNode(1)
+		f.removeNode(4)
 		f.publishMarkers()
 		f.setDownNodes(1, 2)
 		f.recoverCatalog(backup)
-		for name, expected := range map[string]cluster.Mode{"storage-1": cluster.ModeDraining, "storage-2": cluster.ModeActive, "storage-3": cluster.ModeActive} {
-			node, err := f.catalog.GetNode(f.Context(), name)
-			require.NoError(f, err)
+		for name, expected := range map[string]cluster.Mode{"storage-1": "", "storage-2": cluster.ModeActive, "storage-3": cluster.ModeActive, "storage-4": cluster.ModeRetired} {
+			node, _ := f.catalog.GetNode(f.Context(), name)
 			require.Equal(f, expected, node.Mode, name)
 		}
 	})

@@ -21,6 +21,7 @@ func (f *fixture) addUnlistedNodes() {
 }
 
 func TestUnlistedNodesAcknowledgeNoDeleteDuringARebuild(t *testing.T) {
+	t.Parallel()
 	for _, hasRoster := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasRoster=", hasRoster), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -43,6 +44,7 @@ func TestUnlistedNodesAcknowledgeNoDeleteDuringARebuild(t *testing.T) {
 }
 
 func TestFailedWriteOnUnlistedNodesNeverTakesEffect(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.attachGateway()

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
@@ -69,12 +67,8 @@ func checkQuorum(targets []video.NodeID, failures map[video.NodeID]error) error 
 	return errors.Join(fmt.Errorf("stored on %d storage nodes, expected at least %d", storedCount, markers.MaxUnreadNodes+1), cause)
 }
 
-// sendRoster succeeds for a node of v0.5.0, which stores none.
 func sendRoster(ctx context.Context, fleet *health.Fleet, id video.NodeID, roster cluster.Roster, awaitsMarkers bool) error {
 	roster.AwaitsMarkers = awaitsMarkers
 	_, err := health.Call(ctx, fleet, id, callTimeout, control.WriteRoster, &roster)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil
-	}
 	return err
 }

@@ -78,12 +78,16 @@ func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 
 // coverage compares the nodes whose markers can be read with those that may hold markers.
 type coverage struct {
+	// surveys are those of the nodes whose logs count.
+	surveys  map[video.NodeID]*nodeSurvey
+	retired  cluster.RetiredNodes
 	expected map[video.NodeID]string
 	unread   map[video.NodeID]string
 	// answeredCount counts the readable nodes from before the loss, and emptiedCount those with a new disk or a damaged log.
 	answeredCount, emptiedCount int
-	lost                        []video.NodeID
-	// isRemoved has the lost nodes that a roster no longer lists. Only an outdated one made the rebuild wait for them.
+	// retiring has the lost nodes whose logs are not read at all. One that only lacks a disk stays a member.
+	lost, retiring []video.NodeID
+	// isRemoved has the lost nodes that a roster of v0.7.0 or earlier no longer lists. Only an outdated one made the rebuild wait for them.
 	isRemoved map[video.NodeID]bool
 	// lastNodeID is the highest ID that a roster has listed, or 0 without any.
 	lastNodeID video.NodeID
@@ -97,8 +101,31 @@ type coverage struct {
 	hasEarlierRelease bool
 }
 
-// measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters.
-func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, surveys map[video.NodeID]*nodeSurvey) *coverage {
+// findRetiredNodes returns those in the rosters, and those of stored that no later rebuild has made members again.
+func findRetiredNodes(stored cluster.RetiredNodes, surveys map[video.NodeID]*nodeSurvey) cluster.RetiredNodes {
+	var latest cluster.Roster
+	for _, survey := range surveys {
+		latest.AddRetired(survey.roster.Retired, survey.roster.GetRebuiltIncarnation())
+	}
+	retired := cluster.RetiredNodes{}
+	maps.Copy(retired, stored)
+	for _, survey := range surveys {
+		if incarnation := survey.roster.GetRebuiltIncarnation(); incarnation == latest.GetRebuiltIncarnation() {
+			maps.DeleteFunc(retired, func(id video.NodeID, node cluster.RetiredNode) bool {
+				return node.Incarnation < incarnation && survey.roster.Names[id] != ""
+			})
+		}
+	}
+	maps.Copy(retired, latest.Retired)
+	return retired
+}
+
+// measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters, except retired.
+func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, retired cluster.RetiredNodes, surveys map[video.NodeID]*nodeSurvey) *coverage {
+	surveys = maps.Clone(surveys)
+	maps.DeleteFunc(surveys, func(id video.NodeID, _ *nodeSurvey) bool {
+		return retired.Contains(id) || slices.Contains(state.RetiringNodes, id)
+	})
 	roster, others := cluster.Roster{Names: map[video.NodeID]string{}}, map[video.NodeID]string{}
 	for _, survey := range surveys {
 		roster.Add(survey.roster)
@@ -110,6 +137,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 		others[node.ID] = node.Name
 	}
 	result := &coverage{
+		surveys: surveys, retired: retired,
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
 		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.GetRebuiltIncarnation(),
 	}
@@ -121,6 +149,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 			result.expected[id] = cmp.Or(name, fmt.Sprint("node-", id))
 		}
 	}
+	maps.DeleteFunc(result.expected, func(id video.NodeID, _ string) bool { return retired.Contains(id) })
 	for id, name := range result.expected {
 		survey := surveys[id]
 		if survey == nil || survey.isPartial {
@@ -133,6 +162,9 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 		}
 	}
 	for _, id := range state.LostNodes {
+		if surveys[id] == nil && result.unread[id] != "" {
+			result.retiring = append(result.retiring, id)
+		}
 		for _, survey := range surveys {
 			if surveys[id] == nil && id <= survey.roster.LastNodeID && survey.roster.Names[id] == "" {
 				setEntry(&result.isRemoved, id, true)
@@ -145,7 +177,8 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 // isSufficient reports whether the readable nodes have a marker of every acknowledged write, or of
 // every one that can still be recovered.
 func (c *coverage) isSufficient() bool {
-	if c.answeredCount < video.DataFragments && len(c.lost) == 0 {
+	isRemainder := len(c.retired) > 0 && c.emptiedCount == 0 && c.isExhaustive() // of a fleet that has lost the other nodes earlier
+	if c.answeredCount < video.DataFragments && len(c.lost) == 0 && !isRemainder {
 		return false // These few may not know of the others.
 	}
 	for id := range c.unread {
@@ -175,21 +208,19 @@ func (c *coverage) intersectsEveryQuorum() bool {
 	return c.answeredCount >= video.DataFragments && len(c.unread)+c.emptiedCount <= markers.MaxUnreadNodes
 }
 
-// listDiscardedLogs returns what later rebuilds must ignore of one partition. That is nothing if the unread nodes may
-// have the only markers of an acknowledged write, as they may after the operator has declared them lost.
+// listDiscardedLogs returns what later rebuilds must ignore of one partition, apart from the logs of the nodes that this one retires.
 func (c *coverage) listDiscardedLogs(incarnation uint64, partition, partitionCount int) (logs cluster.DiscardedLogs) {
-	if !c.intersectsEveryQuorum() {
-		return nil
-	}
 	addNodes := func(first, last video.NodeID) {
 		logs = append(logs, cluster.DiscardedLog{
 			FirstNode: first, LastNode: last, Incarnation: incarnation, FirstPartition: partition, LastPartition: partition, PartitionCount: partitionCount,
 		})
 	}
 	for id := range c.unread {
-		addNodes(id, id)
+		if !slices.Contains(c.retiring, id) {
+			addNodes(id, id)
+		}
 	}
-	if c.rosterLimit == 0 {
+	if c.rosterLimit == 0 || !c.intersectsEveryQuorum() {
 		return logs
 	}
 	// Nodes may exist that no roster lists. Under a limit they have counted toward no quorum.

@@ -9,6 +9,7 @@ import (
 )
 
 func TestDamagedLogLowersTheLimitOfUnreadNodes(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		require.NoError(f, os.WriteFile(filepath.Join(f.nodes[5].directory, "markers.log"), []byte("\nnot base64\n"), 0o600))

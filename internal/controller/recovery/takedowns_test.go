@@ -18,6 +18,7 @@ import (
 )
 
 func TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		for _, id := range []string{"before-any-rebuild", "after-a-rebuild"} {
@@ -38,6 +39,7 @@ func TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime(t *testing.T) {
 }
 
 func TestUnreadTakedownOfAHigherIncarnationDeletesNoLaterUpload(t *testing.T) {
+	t.Parallel()
 	for markedCount, expected := range map[video.NodeID]error{4: catalog.ErrTooFewMarkers, 5: catalog.ErrNotFound} {
 		t.Run(fmt.Sprint(markedCount), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -60,6 +62,7 @@ func TestUnreadTakedownOfAHigherIncarnationDeletesNoLaterUpload(t *testing.T) {
 }
 
 func TestAppliedTakedownDeletesNoLaterUploadAfterTheLossOfAllRosters(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.replaceCatalog(nil)
@@ -75,6 +78,7 @@ func TestAppliedTakedownDeletesNoLaterUploadAfterTheLossOfAllRosters(t *testing.
 }
 
 func TestAppliedTakedownDeletesNoLaterUploadAfterADowngrade(t *testing.T) {
+	t.Parallel()
 	for _, isUpgradedAgain := range []bool{false, true} {
 		t.Run(fmt.Sprint("isUpgradedAgain=", isUpgradedAgain), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -113,6 +117,7 @@ func (f *fixture) deleteDuringRebuildAfterClockStep() {
 }
 
 func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
+	t.Parallel()
 	for _, wasRebuilt := range []bool{false, true} {
 		runWithFixture(t, func(f *fixture) {
 			if f.publishMarkers(); wasRebuilt {
@@ -130,36 +135,27 @@ func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
 }
 
 func TestTakedownDeletesNoUploadAfterARebuildThatOnlyLostNodesKnow(t *testing.T) {
-	for _, isOnlyInBackup := range []bool{false, true} {
-		runWithFixture(t, func(f *fixture) {
-			f.publishMarkers()
-			f.replaceCatalog(nil)
-			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
-			f.setDownNodes(13, nodeCount)
-			require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
-			require.Nil(f, f.runRebuilder())
-			firstHome := video.NodeID(1)
-			if !isOnlyInBackup { // The returned nodes store its markers before they receive a roster.
-				f.setDownNodes(0, 0)
-				f.registerNodes()
-				firstHome = 8
-			}
-			later := f.uploadVideo("pilot", firstHome, 0)
-			var backup []byte
-			if isOnlyInBackup {
-				backup = f.writeBackup()
-			}
-			f.setDownNodes(1, 12)
-			f.replaceCatalog(backup)
-			require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
-			require.Nil(f, f.runRebuilder())
-			f.requireCurrent(later)
-		})
-	}
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.replaceCatalog(nil)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		f.setDownNodes(13, nodeCount)
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+		require.Nil(f, f.runRebuilder())
+		later := f.uploadVideo("pilot", 1, 0)
+		backup := f.writeBackup()
+		f.setDownNodes(1, 12)
+		f.replaceCatalog(backup)
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(later)
+	})
 }
 
 // v0.6.0 stores no incarnation in a marker, and rewrites a roster only if the nodes have changed.
 func TestTakedownDeletesNoLaterUploadOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	for name, roster := range map[string]cluster.Roster{
 		"RewrittenRoster":         {},
 		"DowngradeDuringARebuild": {DiskCount: 1, RebuiltIncarnation: new(uint64)},
@@ -197,6 +193,7 @@ func TestTakedownDeletesNoLaterUploadOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestDeleteBetweenTwoLossesSurvivesAClockStepAndMarkersFromBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		for _, node := range f.nodes {
 			_, err := markerlog.New(node.directory).Append(f.Context(), []video.Marker{{VideoID: "other", IsDeleted: true, CommitOrder: 1}})

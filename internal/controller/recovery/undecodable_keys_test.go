@@ -28,6 +28,7 @@ func (f *fixture) restoreWithValue(backup []byte, key string, value []byte) {
 }
 
 func TestRebuildCompletesBesideAnUndecodableRecord(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		retained, deleted := f.uploadVideo("damaged", 1, 0), f.uploadVideo("deleted", 1, 0)
@@ -50,6 +51,7 @@ func TestRebuildCompletesBesideAnUndecodableRecord(t *testing.T) {
 }
 
 func TestRebuildReplacesUndecodableKeysFromMarkers(t *testing.T) {
+	t.Parallel()
 	// RETAINED and CURRENT stand for the versions.
 	for _, key := range []string{
 		"deleted/pilot", "deleted/pilot/RETAINED", "deleted/pilot/invalid", "r/pilot/RETAINED", "x/pilot/CURRENT/0",
@@ -79,6 +81,7 @@ func TestRebuildReplacesUndecodableKeysFromMarkers(t *testing.T) {
 }
 
 func TestRebuildCompletesBesideAnUndecodableDeletion(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		deleted := f.uploadVideo("damaged", 1, 0)
@@ -94,6 +97,7 @@ func TestRebuildCompletesBesideAnUndecodableDeletion(t *testing.T) {
 }
 
 func TestRebuildRemovesAnInvalidReplicaSection(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, 0)
@@ -107,6 +111,7 @@ func TestRebuildRemovesAnInvalidReplicaSection(t *testing.T) {
 }
 
 func TestNodesAreListedBesideAnUndecodableRegistration(t *testing.T) {
+	t.Parallel()
 	var err error
 	runWithFixture(t, func(f *fixture) {
 		f.restoreWithUndecodableKey(f.writeBackup(), "n/damaged")
@@ -119,6 +124,7 @@ func TestNodesAreListedBesideAnUndecodableRegistration(t *testing.T) {
 }
 
 func TestRebuildReplacesAnUndecodableRegistration(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		backup := f.writeBackup()

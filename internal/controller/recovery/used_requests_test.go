@@ -19,6 +19,7 @@ func (f *fixture) newAttemptContext(key string, firstSentAt time.Time) context.C
 }
 
 func TestFirstAttemptThatOutlastsTheCatalogHasNoEffect(t *testing.T) {
+	t.Parallel()
 	writes := map[string]func(context.Context, *fixture, *video.Record) error{
 		"delete": func(ctx context.Context, f *fixture, _ *video.Record) error {
 			return f.catalog.DeleteVideo(ctx, "pilot")
@@ -61,6 +62,7 @@ func TestFirstAttemptThatOutlastsTheCatalogHasNoEffect(t *testing.T) {
 }
 
 func TestRefusalOfARetryOutlastsTheCatalog(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		retry := f.newAttemptContext("key", time.Now())
@@ -83,6 +85,7 @@ func TestRefusalOfARetryOutlastsTheCatalog(t *testing.T) {
 }
 
 func TestRebuildRestoresNoExpiredRequest(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.catalog.SetClock(func() time.Time { return time.Now().Add(-catalog.UsedRequestRetention - time.Hour) })
@@ -94,6 +97,7 @@ func TestRebuildRestoresNoExpiredRequest(t *testing.T) {
 
 // A tus client sends its last byte again if the gateway died before its response.
 func TestUploadWithoutAKeyCanBeRepeatedAfterARebuild(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		newContext := func() context.Context {
@@ -112,6 +116,7 @@ func TestUploadWithoutAKeyCanBeRepeatedAfterARebuild(t *testing.T) {
 }
 
 func TestRetriedDeleteOfAnAbsentVideoOutlastsTheCatalog(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Now()), "pilot"), catalog.ErrNotFound)
@@ -123,6 +128,7 @@ func TestRetriedDeleteOfAnAbsentVideoOutlastsTheCatalog(t *testing.T) {
 }
 
 func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		newContext := func(key, challenge string) context.Context {
 			attempt := catalog.NewAttempt(key, time.Time{})
@@ -147,6 +153,6 @@ func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
 		}
 		require.Nil(f, f.runRebuilder())
 		f.requireCurrent(later)
-		require.Equal(f, patterns, f.getPatterns(later))
+		require.True(f, f.isServed(later, "poster.jpg"))
 	})
 }

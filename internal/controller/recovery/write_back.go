@@ -135,6 +135,8 @@ func (w *markerWriteBack) listDistinctMarkers(bucket markerBucket, evidence evid
 // supersedes reports whether a later write has replaced that of marker, which e includes.
 func (e *videoEvidence) supersedes(marker *video.Marker) bool {
 	switch version := e.versions[marker.Key.Version]; {
+	case marker.DenyList != nil:
+		return video.SelectLaterDenyList(marker.DenyList, e.denyList) != marker.DenyList
 	case marker.Hiding != nil:
 		return marker.Hiding.IsApplied != e.hidings[marker.Hiding.ID].IsApplied
 	case version == nil || marker.Notice != nil:

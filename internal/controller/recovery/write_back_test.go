@@ -21,6 +21,7 @@ func (f *fixture) expireMarkersWithoutCopies() {
 }
 
 func TestDiscardsLoseNoUploadWhoseMarkerFourHomesHaveMissed(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.setDownNodes(1, 4)

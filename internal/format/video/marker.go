@@ -44,6 +44,8 @@ type Marker struct {
 	TakedownAfter *uint64 `cbor:"15,keyasint,omitempty"`
 	// Request is that of the write, if it had an idempotency key. A listing has it in a marker without any other content.
 	Request *UsedRequest `cbor:"16,keyasint,omitempty"`
+	// DenyList is the whole list of VideoID after a change.
+	DenyList *DenyList `cbor:"17,keyasint,omitempty"`
 }
 
 // UsedRequest identifies a request whose further attempts must have no effect.
@@ -56,7 +58,7 @@ type UsedRequest struct {
 
 // HasOnlyRequest reports whether the marker has a Request, and describes no write.
 func (m *Marker) HasOnlyRequest() bool {
-	return m.Request != nil && m.Key.Version == (Version{}) && !m.IsDeleted && m.Hiding == nil && m.Notice == nil
+	return m.Request != nil && m.Key.Version == (Version{}) && !m.IsDeleted && m.Hiding == nil && m.Notice == nil && m.DenyList == nil
 }
 
 // EstimateEncodedBytes returns about the marker's size in a message.
@@ -71,6 +73,9 @@ func (m *Marker) EstimateEncodedBytes() int {
 	}
 	for _, pattern := range patterns {
 		byteCount += len(pattern) + 1
+	}
+	if m.DenyList != nil {
+		byteCount += m.DenyList.CountBytes() + 4*len(m.DenyList.Entries)
 	}
 	return byteCount
 }

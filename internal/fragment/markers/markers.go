@@ -36,6 +36,7 @@ type nodeTable struct {
 	removalRing RemovalRing
 	draining    []video.NodeID
 	unlisted    []video.NodeID
+	retired     []video.NodeID
 	addresses   map[video.NodeID]string
 }
 
@@ -64,6 +65,9 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 			}
 			if node.IsUnlisted {
 				table.unlisted = append(table.unlisted, node.ID)
+			}
+			if node.IsRetired {
+				table.retired = append(table.retired, node.ID)
 			}
 		}
 	}
@@ -202,10 +206,10 @@ func (w *quorumWrite) callFurtherNodes(ctx context.Context, count int) {
 	}
 }
 
-// callNode starts a call, unless the node of target is not registered or has been called.
+// callNode starts a call, unless the node of target is not registered, is retired or has been called.
 func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 	address, isRegistered := w.addresses[target.Node]
-	if !isRegistered || w.isCalled[target.Node] {
+	if !isRegistered || w.isCalled[target.Node] || slices.Contains(w.retired, target.Node) {
 		return
 	}
 	w.isCalled[target.Node] = true

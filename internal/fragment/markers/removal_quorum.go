@@ -39,8 +39,10 @@ func NewRemovalRing(nodes []cluster.Node) RemovalRing {
 	return RemovalRing{buildRing(nodes, IsRemoved)}
 }
 
-// IsRemoved reports whether a restored backup is the only reason that node is registered.
-func IsRemoved(node *cluster.Node) bool { return node.Mode == cluster.ModeDrained && node.IsUnlisted }
+// IsRemoved reports whether node is registered only because it has returned after its retirement, or because v0.7.0 has restored a backup.
+func IsRemoved(node *cluster.Node) bool {
+	return node.IsRetired || node.Mode == cluster.ModeDrained && node.IsUnlisted
+}
 
 // ListRange returns the nodes of partition. Those above limit displace no others, because a gateway may not learn of them.
 func (r RemovalRing) ListRange(partition int, limit catalog.RosterLimit) (nodes []video.NodeID) {
@@ -97,7 +99,7 @@ func (w *quorumWrite) writeToRange(ctx context.Context) error {
 			}
 		}
 		if w.pendingCount == 0 || timeout == nil {
-			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed)", catalog.ErrTooFewMarkers, len(missed), w.VideoID, maxMissedNodes)
+			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed)", catalog.ErrTooFewInRange, len(missed), w.VideoID, maxMissedNodes)
 		}
 		select {
 		case result := <-w.results:

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,11 +49,21 @@ func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.
 // AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
 // becomes current if it was created after the current version, and is otherwise retained.
 func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {
+	return c.recordUnknownVersion(ctx, adopted, true)
+}
+
+// SalvageVersion is AdoptVersion for a record from the markers of retired nodes. Unless mayBeCurrent, it replaces no current version.
+func (c *Catalog) SalvageVersion(ctx context.Context, salvaged video.Record, mayBeCurrent bool) error {
+	return c.recordUnknownVersion(ctx, salvaged, mayBeCurrent)
+}
+
+// recordUnknownVersion gives the version no public files, because a client may have hidden them since its upload.
+func (c *Catalog) recordUnknownVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
 	// The operator may remove a drained home at any time, and a drain may end during the adoption.
 	if err := c.restartDrainsOfHomes(ctx, &adopted); err != nil {
 		return err
 	}
-	err := c.runConfirmed(ctx, adopted.ID, func(ctx context.Context) error { return c.adoptVersion(ctx, adopted) })
+	err := c.runConfirmed(ctx, adopted.ID, func(ctx context.Context) error { return c.adoptVersion(ctx, adopted, mayBeCurrent) })
 	return errors.Join(err, c.restartDrainsOfHomes(ctx, &adopted))
 }
 
@@ -62,7 +73,7 @@ func (c *Catalog) restartDrainsOfHomes(ctx context.Context, record *video.Record
 	})
 }
 
-func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error {
+func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
 	shard, record := c.getShard(adopted.ID), adopted
 	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, adopted.ID)
@@ -85,11 +96,12 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error 
 		next := &change{conditions: []clientv3.Cmp{
 			hasRevision(formatVersionKey(replacedPrefix, record.Reference()), 0), hasRevision(currentPrefix+record.ID, current.revision), hasRevision(removalKey, 0),
 		}}
+		next.operations = putPublicPatterns(record.Reference(), []string{}, patternOrder{Order: c.Now().UnixNano()})
 		retainUntil := c.Now().Add(RecoveredRetention)
-		if current.record != nil && record.GetCommitOrder() <= current.record.GetCommitOrder() {
+		if current.record != nil && (!mayBeCurrent || record.GetCommitOrder() <= current.record.GetCommitOrder()) {
 			// A rebuild would take a version of a lower order for a deleted one. The current
 			// version lacks FirstCreatedAt after a rollback to an adopted one.
-			record.Generation = max(record.Generation, current.record.GetMaxPredecessorOrder(), encodeTime(current.record.FirstCreatedAt), encodeTime(current.deletedAt)+1)
+			record.Generation = max(record.Generation, cmp.Or(encodeTime(current.record.FirstCreatedAt), current.record.GetMaxPredecessorOrder()), encodeTime(current.deletedAt)+1)
 			record.ExpiresAt = retainUntil
 			next.operations = append(next.operations, putRecord(&record))
 			return next, nil
@@ -137,4 +149,20 @@ func (c *Catalog) GetVideoState(ctx context.Context, id string) (*VideoState, er
 		return nil, err
 	}
 	return states[0], nil
+}
+
+// GetVideoStates is GetVideoState for ids, in any order.
+func (c *Catalog) GetVideoStates(ctx context.Context, ids []string) (states []*VideoState, err error) {
+	byShard := map[*shard][]string{}
+	for _, id := range ids {
+		byShard[c.getShard(id)] = append(byShard[c.getShard(id)], id)
+	}
+	for shard, inShard := range byShard {
+		read, err := shard.readVideoStates(ctx, inShard)
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, read...)
+	}
+	return states, nil
 }

@@ -20,11 +20,13 @@ const auditTimesKey = "controller/audit-times"
 // AuditTimes has the cluster's time, in Unix seconds, at which the files of each storage node last matched the catalog.
 type AuditTimes map[video.NodeID]int64
 
-// RecordAuditTimes stores latest for the next leader, and returns the oldest time of any registered storage node.
+// RecordAuditTimes stores latest for the next leader, and returns the oldest time of any storage node whose markers a rebuild may read.
 // A node without a time counts as audited at the Unix epoch.
 func (l *Leadership) RecordAuditTimes(ctx context.Context, shardIndex int, latest AuditTimes) (time.Time, error) {
-	nodes, err := l.ListNodes(ctx)
-	if err != nil {
+	rebuild, rebuildErr := l.GetRebuildState(ctx)
+	nodes, nodesErr := l.ListNodes(ctx)
+	retired, err := l.ListRetiredNodes(ctx)
+	if err := cmp.Or(rebuildErr, nodesErr, err); err != nil {
 		return time.Time{}, err
 	}
 	var stored AuditTimes
@@ -39,6 +41,12 @@ func (l *Leadership) RecordAuditTimes(ctx context.Context, shardIndex int, lates
 			merged[node.ID] = cmp.Or(latest[node.ID], stored[node.ID])
 		}
 	}
+	for id, name := range rebuild.UnreadNodes { // The roster lists them, although they may not have registered.
+		if !slices.Contains(rebuild.LostNodes, id) && !slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == name }) {
+			merged[id] = stored[id]
+		}
+	}
+	maps.DeleteFunc(merged, func(id video.NodeID, _ int64) bool { return retired.Contains(id) })
 	if len(merged) == 0 {
 		return time.Unix(0, 0), nil
 	}

@@ -78,7 +78,7 @@ func (c *Catalog) UpdateNodeInRegistry(ctx context.Context, name string, edit fu
 	return node, err
 }
 
-// RemoveNode deletes the registration of name, if there is one and check accepts it.
+// RemoveNode deletes the registration of name, if there is one and check accepts it. It retires a storage node.
 func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluster.Node) error) error {
 	_, err := c.updateNode(ctx, name, func(ctx context.Context, stored *cluster.Node) error {
 		if stored.Name == "" {
@@ -115,7 +115,7 @@ func (c *Catalog) RemoveUnreadNode(ctx context.Context, name string, check func(
 				return nil, err
 			}
 			next := &change{conditions: state.areUnchanged(key, rebuildKey)}
-			return next, c.addStorageNodeRemoval(ctx, next, cluster.Node{ID: id, Name: name})
+			return next, c.addStorageNodeRemoval(ctx, next, cluster.Node{ID: id, Name: name, MayMissDrain: true})
 		}
 		return nil, fmt.Errorf("node %q: %w", name, ErrNotFound)
 	})
@@ -144,17 +144,20 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 	return node, err
 }
 
-// addStorageNodeRemoval also drops node from the last rebuild's unread nodes, which stay in the roster.
+// addStorageNodeRemoval retires node, and drops it from the last rebuild's unread nodes, which stay in the roster.
 func (c *Catalog) addStorageNodeRemoval(ctx context.Context, next *change, node cluster.Node) error {
 	next.operations = append(next.operations, clientv3.OpPut(removedNodePrefix+node.Name, encodeValue(node.ID)))
 	state, err := c.readControlState(ctx)
+	if err != nil {
+		return err
+	}
 	next.conditions = append(next.conditions, state.areUnchanged(rebuildKey)...)
 	unreadCount := len(state.rebuild.UnreadNodes)
 	maps.DeleteFunc(state.rebuild.UnreadNodes, func(id video.NodeID, name string) bool { return id == node.ID || name == node.Name })
 	if len(state.rebuild.UnreadNodes) < unreadCount {
 		next.operations = append(next.operations, clientv3.OpPut(rebuildKey, encodeValue(state.rebuild)))
 	}
-	return err
+	return c.addRetirement(ctx, next, &state, node, false)
 }
 
 // prepareNodeChange gives node a Revision above previousRevision and stores it. The zero Node is deleted.

@@ -26,11 +26,11 @@ type RebuildState struct {
 	// IsIncomplete means that the catalog refuses clients with ErrRebuilding.
 	IsIncomplete bool
 	// Incarnation is that of the rebuild, and FirstIncarnation the one since which the catalog has been
-	// incomplete. They differ after a repeated command. v0.6.0 drops both.
+	// incomplete. They differ after a repeated command.
 	Incarnation, FirstIncarnation uint64
-	// CompletedAt is the cluster's time at which the catalog was opened, or zero. v0.6.0 drops it.
+	// CompletedAt is the cluster's time at which the catalog was opened, or zero.
 	CompletedAt time.Time
-	// BackupCreatedAt, in Unix nanoseconds, identifies the backup whose restore has begun the rebuild, or is 0. v0.6.0 drops it.
+	// BackupCreatedAt, in Unix nanoseconds, identifies the backup whose restore has begun the rebuild, or is 0.
 	BackupCreatedAt int64 `cbor:",omitempty"`
 	// LastNodeID bounds the IDs of the nodes that existed before the loss.
 	LastNodeID video.NodeID
@@ -38,13 +38,15 @@ type RebuildState struct {
 	UnreadNodes map[video.NodeID]string
 	// LostNodes are those for which the operator has ended the wait.
 	LostNodes []video.NodeID
-	// HasUnlistedNodes means that the rosters lack a node ID, whose node may have been lost in an earlier rebuild. v0.6.0 drops it.
+	// RetiringNodes are the LostNodes without which the pass has begun. It retires them at its end, even if they have returned.
+	RetiringNodes []video.NodeID `cbor:",omitempty"`
+	// HasUnlistedNodes means that the rosters lack a node ID, whose node may have been lost in an earlier rebuild.
 	HasUnlistedNodes bool `cbor:",omitempty"`
 	// IsRunning means that enough nodes are readable to apply markers.
 	IsRunning bool
 	// The markers of the first AppliedPartitionCount of PartitionCount partitions have been applied.
 	PartitionCount, AppliedPartitionCount int
-	// AppliedNodes, which is sorted, keeps a controller of v0.5.0 from repeating a complete rebuild.
+	// AppliedNodes, which is sorted, are those that the complete rebuild has expected.
 	AppliedNodes []video.NodeID
 	// DiscardedLogs are those of earlier rebuilds and of the applied partitions. Every roster has them once the rebuild is complete.
 	DiscardedLogs cluster.DiscardedLogs `cbor:",omitempty"`
@@ -97,7 +99,7 @@ func (l *Leadership) UpdateRebuildState(ctx context.Context, edit func(*RebuildS
 	}))
 }
 
-// DeclareNodesLost ends the rebuild's wait for the named nodes. Writes whose markers only they hold are lost.
+// DeclareNodesLost ends the rebuild's wait for the named nodes. It retires those that do not answer. Writes whose markers only they hold are left to a salvage.
 func (c *Catalog) DeclareNodesLost(ctx context.Context, names []string) error {
 	result := errNoRebuild
 	err := c.shards[0].update(ctx, c.prepareRebuildEdit(func(state *RebuildState) error {

@@ -38,6 +38,7 @@ type VideoRecovery struct {
 	Patterns      map[video.Version]*video.PatternChange
 	Notices       []video.MarkerNotice
 	Hidings       []*video.Hiding
+	DenyList      *video.DenyList
 	UsedRequests  []video.UsedRequest // with distinct IDs
 	DeletionOrder uint64
 	// HighestOrder is at least the commit order of every removed version.
@@ -260,8 +261,10 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		}
 	}
 	for version, patterns := range recovery.Patterns {
-		supported := w.leadership.clearUnsupportedPatterns(patterns.Patterns)
-		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, supported, patternOrder{Order: patterns.Order}))
+		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, patterns.Patterns, patternOrder{Order: patterns.Order}))
+	}
+	if recovery.DenyList != nil {
+		steps = append(steps, []clientv3.Op{putDenyList(state.ID, recovery.DenyList)})
 	}
 	for _, pending := range recovery.Notices {
 		// The key is due at once, and the same in every attempt.

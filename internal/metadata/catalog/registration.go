@@ -14,6 +14,7 @@ import (
 )
 
 // removedNodePrefix + <name>, in shard 0, holds the ID of the last storage node of that name that was removed.
+// It is the only trace of a removal by v0.7.0.
 const removedNodePrefix = "removed-node/"
 
 // ErrNodeConflict means that a registration contradicts the registry. Retrying helps only with ErrNodeIDInUse.
@@ -39,13 +40,31 @@ func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.
 	return registered, fence, err
 }
 
+// selectRegisteredName returns the name of node, unless it is retired and another node has that name. It then returns NAME@ID.
+func (c *Catalog) selectRegisteredName(ctx context.Context, node cluster.Node) (string, error) {
+	if node.ID == 0 {
+		return node.Name, nil
+	}
+	var holder cluster.Node
+	alias, retiredKey := fmt.Sprint(node.Name, "@", node.ID), formatRetiredNodeKey(node.ID)
+	stored, err := c.shards[0].readKeys(ctx, nodePrefix+node.Name, nodePrefix+alias, retiredKey)
+	if err := cmp.Or(err, stored.decodeValue(nodePrefix+node.Name, &holder)); err != nil {
+		return "", err
+	} else if stored[nodePrefix+alias] != nil || stored[retiredKey] != nil && holder.Name != "" && holder.ID != node.ID {
+		return alias, nil
+	}
+	return node.Name, nil
+}
+
 func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (registered cluster.Node, err error) {
-	key, removedKey := nodePrefix+node.Name, removedNodePrefix+node.Name
+	if node.Name, err = c.selectRegisteredName(ctx, node); err != nil {
+		return registered, err
+	}
+	key, retiredKey := nodePrefix+node.Name, formatRetiredNodeKey(node.ID)
 	err = c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
 		var stored cluster.Node
-		var removedID video.NodeID
-		state, err := c.readControlState(ctx, key, removedKey)
-		if err := cmp.Or(err, state.decodeValue(key, &stored), state.decodeValue(removedKey, &removedID)); err != nil {
+		state, err := c.readControlState(ctx, key, retiredKey, removedNodePrefix+node.Name)
+		if err := cmp.Or(err, state.decodeValue(key, &stored)); err != nil {
 			return nil, err
 		} else if state.keySnapshot[restoreKey] != nil {
 			return nil, errRestoreIncomplete
@@ -54,16 +73,10 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 		claim := &change{}
 		// IDs only increase, so a higher one was assigned to this name in the lost part of the history.
 		hasLostHistory := state.isClosed || state.keySnapshot[rebuildKey] != nil
-		if stored.Name == "" || stored.Role == node.Role && stored.ID < node.ID && hasLostHistory {
+		if stored.Name == "" || stored.Role == node.Role && (stored.ID < node.ID && hasLostHistory || stored.IsRetired && node.ID == 0) {
 			if registered = (cluster.Node{Name: node.Name, Role: node.Role}); node.Role == cluster.RoleStorage {
-				registered.ID, registered.Mode = node.ID, cluster.ModeActive
-				if node.ID != 0 && node.ID <= removedID {
-					registered.Mode = cluster.ModeDraining // The operator may erase it at any time.
-				}
-				// The rosters omit a node that was removed or declared lost. A running rebuild lists those that it reads.
-				_, isUnread := state.rebuild.UnreadNodes[node.ID]
-				registered.IsUnlisted = node.ID != 0 && !state.isIncomplete() && (!isUnread || slices.Contains(state.rebuild.LostNodes, node.ID))
-				if claim, err = c.prepareNodeIDClaim(ctx, &registered, &state); err != nil {
+				registered.ID = node.ID
+				if claim, err = c.prepareStorageRegistration(ctx, &registered, &state); err != nil {
 					return nil, err
 				}
 			}
@@ -76,15 +89,37 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 		if registered == stored {
 			return nil, nil
 		}
-		next := prepareNodeChange(node.Name, &registered, stored.Revision, append(claim.conditions, state.areUnchanged(key, restoreKey, historyKey)...)...)
+		next := prepareNodeChange(node.Name, &registered, stored.Revision, append(claim.conditions, state.areUnchanged(key, retiredKey, restoreKey, historyKey)...)...)
 		next.operations = append(next.operations, claim.operations...)
 		return next, nil
 	})
 	return registered, err
 }
 
+// prepareStorageRegistration completes a new registration, and returns the rest of its transaction.
+func (c *Catalog) prepareStorageRegistration(ctx context.Context, node *cluster.Node, state *controlState) (*change, error) {
+	var removedID video.NodeID
+	if err := state.decodeValue(removedNodePrefix+node.Name, &removedID); err != nil {
+		return nil, err
+	}
+	_, isUnread := state.rebuild.UnreadNodes[node.ID]
+	isRemoved, isLost := node.ID != 0 && node.ID <= removedID, slices.Contains(state.rebuild.LostNodes, node.ID)
+	// v0.7.0 retired no node. Only a complete catalog proves that one which it had removed or lost has not returned before.
+	if state.keySnapshot[formatRetiredNodeKey(node.ID)] != nil || !state.isIncomplete() && (isUnread && isLost || !isUnread && isRemoved) {
+		next := &change{}
+		node.Retire()
+		return next, c.addRetirement(ctx, next, state, *node, isLost)
+	}
+	// The rosters may omit a node that the last rebuild did not know. A running rebuild lists those that it reads.
+	node.Mode, node.IsUnlisted = cluster.ModeActive, node.ID != 0 && !state.isIncomplete() && !isUnread
+	if isRemoved {
+		node.Mode = cluster.ModeDraining // The operator may erase it at any time.
+	}
+	return c.prepareNodeIDClaim(ctx, node, state)
+}
+
 // prepareNodeIDClaim returns the part of a new registration that makes node.ID unique. It replaces an ID of 0 by that
-// of selectNodeID. Any other is that of a node that was removed from the registry, or that joined in the lost history.
+// of selectNodeID. Any other is that of a node whose registration was lost.
 func (c *Catalog) prepareNodeIDClaim(ctx context.Context, node *cluster.Node, state *controlState) (claim *change, err error) {
 	claim = &change{}
 	switch {
@@ -112,11 +147,11 @@ func (c *Catalog) prepareNodeIDClaim(ctx context.Context, node *cluster.Node, st
 	return claim, err
 }
 
-// selectNodeID returns a new ID, unless the last rebuild knows name from a roster. That node may only lack its mounts.
+// selectNodeID returns a new ID, unless the last rebuild knows name from a roster, and it is not lost. That node may only lack its mounts.
 func (c *Catalog) selectNodeID(ctx context.Context, name string, rebuild *RebuildState) (video.NodeID, error) {
 	known := cluster.Node{Name: name}
 	for id, unreadName := range rebuild.UnreadNodes {
-		if isPlaceholder := unreadName == fmt.Sprint("node-", id); unreadName == name && !isPlaceholder {
+		if isPlaceholder := unreadName == fmt.Sprint("node-", id); unreadName == name && !isPlaceholder && !slices.Contains(rebuild.LostNodes, id) {
 			known.ID = max(known.ID, id)
 		}
 	}

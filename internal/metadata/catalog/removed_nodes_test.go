@@ -12,7 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
-func TestRemovedNodeReturnsAsDrainingUnlessItsDirectoriesAreEmpty(t *testing.T) {
+func TestRemovedNodeReturnsAsRetiredUnlessItsDirectoriesAreEmpty(t *testing.T) {
 	client, restored, ctx := memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 7).Connect(), t.Context()
 	for _, name := range []string{"rebooted", "replaced"} {
 		_, err := registerStorage(ctx, client, name, 0)
@@ -28,11 +28,19 @@ func TestRemovedNodeReturnsAsDrainingUnlessItsDirectoriesAreEmpty(t *testing.T) 
 	for _, store := range []*catalog.Catalog{client, restored} {
 		rebooted, err := registerStorage(ctx, store, "rebooted", 1)
 		require.NoError(t, err)
-		require.Equal(t, cluster.ModeDraining, rebooted.Mode)
+		require.Equal(t, cluster.ModeRetired, rebooted.Mode)
 	}
 	replaced, err := registerStorage(ctx, client, "replaced", 0)
 	require.NoError(t, err)
 	require.Equal(t, cluster.ModeActive, replaced.Mode)
+	for range 2 {
+		predecessor, err := registerStorage(ctx, client, "replaced", 2)
+		require.NoError(t, err)
+		require.Equal(t, []any{"replaced@2", cluster.ModeRetired}, []any{predecessor.Name, predecessor.Mode})
+	}
+	formatted, err := registerStorage(ctx, client, "rebooted", 0)
+	require.NoError(t, err)
+	require.Equal(t, []any{replaced.ID + 1, cluster.ModeActive, false}, []any{formatted.ID, formatted.Mode, formatted.IsRetired})
 }
 
 func TestRemovedNodeIsNoLongerUnread(t *testing.T) {

@@ -13,10 +13,10 @@ type Roster struct {
 	// LastNodeID is the highest ID that the roster has ever listed. A lower one that is not in Names was removed.
 	LastNodeID video.NodeID
 	// LastAssignedNodeID, which only a request has, is the highest ID that the sender's catalog has assigned, or 0 if that is unknown.
-	// A higher one that is not in Names was not removed: the catalog is an outdated snapshot.
+	// A higher one that is not in Names was not removed: the request is delayed.
 	LastAssignedNodeID video.NodeID `cbor:",omitempty"`
-	// Returns are those in RebuiltIncarnation. The catalog of a request that lacks one is an outdated snapshot.
-	Returns []NodeReturn `cbor:",omitempty"`
+	// Retired are those in RebuiltIncarnation. They count as absent from Names, also from those of other rosters.
+	Retired RetiredNodes `cbor:",omitempty"`
 	// Limit is the highest catalog.RosterLimit so far, or 0. It stands in for that while the catalog is rebuilt.
 	Limit video.NodeID `cbor:",omitempty"`
 	// AwaitsMarkers means that a node with a new or removed disk has not yet received the markers that it witnesses.
@@ -31,16 +31,6 @@ type Roster struct {
 	RebuiltIncarnation *uint64 `cbor:",omitempty"`
 }
 
-// NodeReturn identifies one addition to the roster of a node that had been removed or declared lost.
-type NodeReturn struct {
-	ID video.NodeID
-	// Revision is that of the registration. It is compared only for equality.
-	Revision int64
-}
-
-// UnrecordedReturnsID is the ID of a NodeReturn with a random Revision. It stands for all earlier returns, which a controller of v0.6.0 did not record.
-const UnrecordedReturnsID video.NodeID = 0
-
 // GetRebuiltIncarnation returns 0 for a roster without one.
 func (r *Roster) GetRebuiltIncarnation() uint64 { return *cmp.Or(r.RebuiltIncarnation, new(uint64)) }
 
@@ -53,5 +43,17 @@ func (r *Roster) Add(other Roster) {
 	r.LastNodeID, r.Limit = max(r.LastNodeID, other.LastNodeID), max(r.Limit, other.Limit)
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
-	r.RebuiltIncarnation = new(max(r.GetRebuiltIncarnation(), other.GetRebuiltIncarnation()))
+	r.AddRetired(other.Retired, other.GetRebuiltIncarnation())
+}
+
+// AddRetired adds the Retired and the RebuiltIncarnation of another roster. A rebuild that has missed a retirement has made
+// its node a member again, so those of the later incarnation replace the others.
+func (r *Roster) AddRetired(retired RetiredNodes, rebuiltIncarnation uint64) {
+	switch own := r.GetRebuiltIncarnation(); {
+	case rebuiltIncarnation > own || rebuiltIncarnation == own && r.Retired == nil:
+		r.Retired = maps.Clone(retired)
+	case rebuiltIncarnation == own:
+		maps.Copy(r.Retired, retired)
+	}
+	r.RebuiltIncarnation = new(max(r.GetRebuiltIncarnation(), rebuiltIncarnation))
 }

@@ -30,7 +30,7 @@ func (l *ConditionList) AddNodes(names []string, singular, plural string) {
 
 // AddNodeStates appends what follows from the states of the storage nodes, gateways and controllers.
 func (l *ConditionList) AddNodeStates(nodes []api.Node) {
-	var inMaintenance []string
+	var inMaintenance, retired []string
 	downByRole, byDiskState, writableCount := map[cluster.Role][]string{}, map[api.DiskState][]string{}, 0
 	for _, node := range nodes {
 		if AcceptsCopies(node) {
@@ -38,6 +38,8 @@ func (l *ConditionList) AddNodeStates(nodes []api.Node) {
 		}
 		switch role := cluster.Role(node.Role); {
 		case node.State == api.NodeDrained:
+		case node.State == api.NodeRetired:
+			retired = append(retired, node.Name)
 		case !node.Down:
 			for _, disk := range node.Disks {
 				byDiskState[disk.State] = append(byDiskState[disk.State], node.Name)
@@ -51,6 +53,8 @@ func (l *ConditionList) AddNodeStates(nodes []api.Node) {
 	l.Add(video.TotalFragments-writableCount, "more storage node is needed for uploads", "more storage nodes are needed for uploads", api.Condition{Level: api.HealthCritical})
 	l.AddNodes(downByRole[cluster.RoleStorage], "storage node is down", "storage nodes are down")
 	l.AddNodes(inMaintenance, "storage node is down for maintenance", "storage nodes are down for maintenance")
+	const advice = "returned: run vodstore catalog salvage, and then node drain"
+	l.AddNodes(retired, "retired storage node has "+advice, "retired storage nodes have "+advice)
 	for _, state := range []api.DiskState{api.DiskFailed, api.DiskHung, api.DiskReadOnly, api.DiskFull} {
 		l.AddNodes(byDiskState[state], string(state)+" disk", string(state)+" disks")
 	}

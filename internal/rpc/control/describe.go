@@ -34,6 +34,8 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 		described.State = api.NodeDrained
 	case node.Mode == cluster.ModeDraining:
 		described.State = api.NodeDraining
+	case node.Mode == cluster.ModeRetired:
+		described.State = api.NodeRetired
 	case status == nil:
 		described.State = api.NodeDown
 	}

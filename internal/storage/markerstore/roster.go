@@ -1,7 +1,6 @@
 package markerstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,11 +13,7 @@ import (
 
 // WriteRoster stores roster on every writable disk.
 func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *control.Empty, err error) {
-	// A controller of v0.6.0 sends a roster only from a complete catalog.
-	rebuiltIncarnation := *cmp.Or(roster.RebuiltIncarnation, new(s.config.GetIncarnation()))
-	s.removals.updateRoster(func(stored *cluster.Roster) cluster.Roster {
-		return mergeMembership(roster, stored, rebuiltIncarnation)
-	})
+	s.removals.updateRoster(func(stored *cluster.Roster) cluster.Roster { return mergeMembership(roster, stored) })
 	states := s.config.GetDiskStates()
 	if !slices.ContainsFunc(states, acceptsMarkers) {
 		return nil, errNoWritableDisk
@@ -28,7 +23,7 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 			continue
 		}
 		err = errors.Join(err, s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
-			merged := mergeMembership(roster, &stored, rebuiltIncarnation)
+			merged := mergeMembership(roster, &stored)
 			merged.LastNodeID, merged.AwaitsMarkers = max(stored.LastNodeID, roster.LastNodeID), roster.AwaitsMarkers && s.mayLackMarkers(&stored)
 			merged.Limit, merged.DiscardedLogs, merged.DiskCount = max(stored.Limit, roster.Limit), stored.DiscardedLogs.Merge(roster.DiscardedLogs), len(s.logs)
 			return merged
@@ -37,27 +32,19 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 	return &control.Empty{}, err
 }
 
-// mergeMembership returns the Names, Returns and RebuiltIncarnation that follow stored. It keeps each name that sent omits
-// only because its catalog is an outdated snapshot, from before the node's first registration, its return or the last rebuild.
-func mergeMembership(sent, stored *cluster.Roster, sentIncarnation uint64) cluster.Roster {
-	storedIncarnation := stored.GetRebuiltIncarnation()
-	merged := cluster.Roster{Names: make(map[video.NodeID]string, len(sent.Names)), RebuiltIncarnation: new(max(storedIncarnation, sentIncarnation))}
-	if sentIncarnation >= storedIncarnation {
-		merged.Returns = slices.Clone(sent.Returns)
-	}
-	hasUnknownReturn := map[video.NodeID]bool{}
-	for _, entry := range stored.Returns {
-		if sentIncarnation <= storedIncarnation && !slices.Contains(merged.Returns, entry) {
-			merged.Returns = append(merged.Returns, entry)
-			hasUnknownReturn[entry.ID] = sent.RebuiltIncarnation != nil // v0.6.0 sends no Returns.
-		}
-	}
+// mergeMembership returns the Names, Retired and RebuiltIncarnation that follow stored. It keeps each name that sent
+// omits only because it precedes the node's first registration or the last rebuild.
+func mergeMembership(sent, stored *cluster.Roster) cluster.Roster {
+	merged := cluster.Roster{Names: make(map[video.NodeID]string, len(sent.Names))}
+	merged.AddRetired(stored.Retired, stored.GetRebuiltIncarnation())
+	merged.AddRetired(sent.Retired, sent.GetRebuiltIncarnation())
 	for id, name := range stored.Names {
-		if sentIncarnation < storedIncarnation || hasUnknownReturn[id] || hasUnknownReturn[cluster.UnrecordedReturnsID] || sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
+		if sent.GetRebuiltIncarnation() < stored.GetRebuiltIncarnation() || sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
 			merged.Names[id] = name
 		}
 	}
 	maps.Copy(merged.Names, sent.Names)
+	maps.DeleteFunc(merged.Names, func(id video.NodeID, _ string) bool { return merged.Retired.Contains(id) })
 	return merged
 }
 

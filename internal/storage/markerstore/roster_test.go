@@ -38,16 +38,6 @@ func TestRosterWithoutDiskCountDoesNotProveACompleteLog(t *testing.T) {
 	require.False(t, store.readRoster().AwaitsMarkers)
 }
 
-func TestRosterOfAnEarlierReleaseEndsTheRebuildOfTheNodesIncarnation(t *testing.T) {
-	store := newStoreWithTwoDisks(t)
-	store.config.GetIncarnation = func() uint64 { return 7 }
-	for index, sent := range []*uint64{new(uint64), new(uint64(5)), nil, new(uint64(5))} {
-		_, err := store.WriteRoster(t.Context(), &cluster.Roster{LastNodeID: 1, RebuiltIncarnation: sent})
-		require.NoError(t, err)
-		require.Equal(t, []uint64{0, 5, 7, 7}[index], *store.readRoster().RebuiltIncarnation)
-	}
-}
-
 func TestOutdatedRosterRemovesNoNameFromMemory(t *testing.T) {
 	store := newStoreWithTwoDisks(t)
 	writeRoster := func(lastAssignedNodeID video.NodeID, names map[video.NodeID]string) {
