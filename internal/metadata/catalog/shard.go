@@ -104,7 +104,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		// etcd applies the write that exceeds its quota and still returns an error.
 		if errors.Is(err, rpctypes.ErrNoSpace) {
 			if isOverQuota {
-				return fmt.Errorf("%w: shard %d has exceeded its quota: %w", ErrUnavailable, s.index, err)
+				return fmt.Errorf("%w: shard %d is full: see \"Changing shards or members\" in docs/recovery.md: %w", ErrUnavailable, s.index, err)
 			}
 			isOverQuota = true
 			continue

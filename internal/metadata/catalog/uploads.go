@@ -136,7 +136,7 @@ func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, co
 		return err
 	}
 	deadline := c.Now().Add(uploadTimeout)
-	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+	return c.updateIntent(withNewUploadHeader(ctx), reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
 		if intent.State == 0 {
 			intent.State = UploadPending
 		}
