@@ -16,7 +16,6 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -36,10 +35,9 @@ type Adopter struct {
 func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials) (*Adopter, error) {
 	registered, nodesErr := store.ListNodes(ctx)
 	fullPolicy, policyErr := policy.Parse("full")
-	if err := errors.Join(nodesErr, policyErr); err != nil {
+	if err := errors.Join(nodesErr, policyErr, markers.AttachOnce(ctx, store, identity)); err != nil {
 		return nil, err
 	}
-	markers.Attach(store, control.NewHTTPClient(identity.NewTLSConfig())).SetNodes(registered)
 	reader := fetch.NewReader(fetch.Config{Credentials: identity, Policy: fullPolicy, Lazy: true})
 	reader.SetNodes(registered)
 	return &Adopter{store, reader}, nil

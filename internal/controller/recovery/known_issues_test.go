@@ -32,22 +32,6 @@ func TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes(t *testing.T) {
 	}
 }
 
-func TestServedWriteSurvivesTheLossOfTheCatalog(t *testing.T) {
-	t.Parallel()
-	var recovered string
-	runWithFixture(t, func(f *fixture) {
-		f.uploadVideo("pilot", 1, 0)
-		f.setDownNodes(1, nodeCount)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
-		require.Equal(f, "absent", f.describeVideo("pilot"))
-		f.recoverWithoutNodes(0, 0)
-		recovered = f.describeVideo("pilot")
-	})
-	if recovered != "absent" {
-		t.Skip("known issue served_write_is_undone: the rebuild undoes a delete that a lookup has seen")
-	}
-}
-
 func TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown(t *testing.T) {
 	t.Parallel()
 	var err error

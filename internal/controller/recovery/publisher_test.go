@@ -130,7 +130,7 @@ func TestRemovedNodeThatRegistersAgainCountsTowardNoQuorum(t *testing.T) {
 				f.registerNodes()
 				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
 				_, err := PublishRemovals(f.Context(), f.catalog, f.pollFleet(), f.catalog.GetShardIndex("pilot"), []video.Reference{record.Reference()})
-				require.ErrorContains(f, err, "stored on 0 storage nodes")
+				require.Regexp(f, `stored on 0 storage nodes|\(0 nodes for video`, err)
 
 				f.setDownNodes(0, 0)
 				f.runPublisher(&Publisher{})

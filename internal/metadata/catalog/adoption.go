@@ -74,16 +74,13 @@ func (c *Catalog) restartDrainsOfHomes(ctx context.Context, record *video.Record
 }
 
 func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
-	shard, record := c.getShard(adopted.ID), adopted
-	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
+	shard := c.getShard(adopted.ID)
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, adopted.ID)
 		if err != nil {
 			return nil, err
 		}
-		if stored, err := shard.readVersion(ctx, adopted.Reference()); err == nil {
-			record = stored.Record
-			return nil, nil
-		} else if !errors.Is(err, ErrNotFound) {
+		if _, err := shard.readVersion(ctx, adopted.Reference()); !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
 		removalKey := formatVersionKey(deletionPrefix, adopted.Reference())
@@ -92,11 +89,12 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeC
 		} else if revision != 0 {
 			return nil, fmt.Errorf("version %s of video %q has been purged", adopted.Version, adopted.ID)
 		}
-		record = adopted
+		record := adopted
 		next := &change{conditions: []clientv3.Cmp{
 			hasRevision(formatVersionKey(replacedPrefix, record.Reference()), 0), hasRevision(currentPrefix+record.ID, current.revision), hasRevision(removalKey, 0),
 		}}
-		next.operations = putPublicPatterns(record.Reference(), []string{}, patternOrder{Order: c.Now().UnixNano()})
+		order := c.Now().UnixNano()
+		next.operations = putPublicPatterns(record.Reference(), []string{}, patternOrder{Order: order})
 		retainUntil := c.Now().Add(RecoveredRetention)
 		if current.record != nil && (!mayBeCurrent || record.GetCommitOrder() <= current.record.GetCommitOrder()) {
 			// A rebuild would take a version of a lower order for a deleted one. The current
@@ -104,19 +102,17 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeC
 			record.Generation = max(record.Generation, cmp.Or(encodeTime(current.record.FirstCreatedAt), current.record.GetMaxPredecessorOrder()), encodeTime(current.deletedAt)+1)
 			record.ExpiresAt = retainUntil
 			next.operations = append(next.operations, putRecord(&record))
-			return next, nil
+		} else {
+			if current.orderCreation(&record, c.Now()); current.record == nil {
+				record.FirstCreatedAt = time.Time{} // The version may have playback paths with an earlier time.
+			}
+			record.OrderAfter(current.record, record.CreatedAt)
+			current.swap(next, &record, retainUntil)
 		}
-		if current.orderCreation(&record, c.Now()); current.record == nil {
-			record.FirstCreatedAt = time.Time{} // The version may have playback paths with an earlier time.
-		}
-		record.OrderAfter(current.record, record.CreatedAt)
-		current.swap(next, &record, retainUntil)
+		markers := append(repeatPatternMarkers(record.Reference(), []string{}, order), NewRecordMarker(&record))
+		next.markers = MarkerBatch{VideoID: record.ID, Markers: markers, Homes: record.Homes[:]}
 		return next, nil
 	})
-	if err != nil {
-		return err
-	}
-	return c.writeVersionMarkers(ctx, &record)
 }
 
 // RetireUnknownVersion retires the copies of a version that SelectUnknownVersions has reported.
