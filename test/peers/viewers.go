@@ -25,8 +25,9 @@ const (
 	viewerCount, slowViewerCount = 10_000, 1_000
 	viewingTime                  = 16 * time.Second
 	// A slow viewer receives slowChunkBytes at a time.
-	slowChunkBytes    = 32 << 10
-	sendBufferSetting = "/proc/sys/net/ipv4/tcp_wmem"
+	slowChunkBytes         = 32 << 10
+	audienceMetricsAddress = "127.0.0.1:7001"
+	sendBufferSetting      = "/proc/sys/net/ipv4/tcp_wmem"
 )
 
 // audience describes the viewers of one measurement.
@@ -160,10 +161,10 @@ func (h *harness) measureOtherAudiences(ctx context.Context, running *vodstore, 
 
 // runWithNewGateway starts a gateway for viewers, with prefix before its command.
 func (h *harness) runWithNewGateway(ctx context.Context, running *vodstore, viewers audience, prefix []string, run func(origin string, pid int) error) error {
-	const httpAddress, metricsAddress = "127.0.0.1:7000", "127.0.0.1:7001"
+	const httpAddress = "127.0.0.1:7000"
 	directory, origin := running.CredentialsDirectory, "http://"+httpAddress
 	arguments := []string{h.Executable, "gateway", "--name=audience", "--credentials", directory, "--spool-dir=spool",
-		"--listen=127.0.0.1:7002", "--http-listen", httpAddress, "--metrics-listen", metricsAddress}
+		"--listen=127.0.0.1:7002", "--http-listen", httpAddress, "--metrics-listen", audienceMetricsAddress}
 	if viewers.tls != nil {
 		origin = "https://" + httpAddress
 		arguments = append(arguments, "--tls-certificate", filepath.Join(directory, credentials.CertificateFile), "--tls-key", filepath.Join(directory, credentials.KeyFile))
@@ -173,7 +174,7 @@ func (h *harness) runWithNewGateway(ctx context.Context, running *vodstore, view
 		return err
 	}
 	defer stopProcess(gateway, syscall.SIGKILL)
-	if err := waitUntilServing(ctx, "http://"+metricsAddress+"/readyz"); err != nil {
+	if err := waitUntilServing(ctx, "http://"+audienceMetricsAddress+"/readyz"); err != nil {
 		return err
 	}
 	return run(origin, gateway.Process.Pid)
