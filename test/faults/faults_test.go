@@ -96,14 +96,18 @@ func TestLocalCluster(t *testing.T) {
 		defer stopClients()
 		var group sync.WaitGroup
 		group.Go(func() { clients.run(clientContext) })
-		// This fault comes first, so that the intents that it leaves expire during the others.
+		cutPower := func(index int) {
+			(&injection{injector: faulty, role: "cluster", random: newRandom("power-loss", index)}).inject(faultType{"power-loss", cutPowerOfAll})
+		}
+		// The first power loss hits a new cluster, and the last one all that the run has stored.
 		time.Sleep(time.Second)
-		(&injection{injector: faulty, role: "cluster", random: newRandom("power-loss", 0)}).inject(faultType{"power-loss", cutPowerOfAll})
+		cutPower(0)
 		faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
 		defer stopFaults()
-		context.AfterFunc(faultContext, stopClients)
 		group.Go(func() { faulty.requireCounters(faultContext, "forwarded_requests") })
 		faulty.run(faultContext, 0)
+		cutPower(1)
+		stopClients()
 		group.Wait()
 		if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
 			assert.GreaterOrEqual(t, len(faults), longFaultCount)
