@@ -26,7 +26,8 @@ import (
 )
 
 type catalogCommand struct {
-	Init        catalogInitCommand        `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
+	Init        catalogInitCommand        `cmd:"" help:"Prepare one metadata member's data directory for a new cluster, or for a restore."`
+	Create      catalogCreateCommand      `cmd:"" help:"Open an empty, closed catalog as that of a new cluster."`
 	Status      catalogStatusCommand      `cmd:"" help:"Show every member's replica of every shard."`
 	Backup      catalogBackupCommand      `cmd:"" help:"Write the catalog of a running cluster to a file."`
 	Restore     catalogRestoreCommand     `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
@@ -60,6 +61,7 @@ type catalogInitCommand struct {
 	catalogFlags `embed:""`
 	Name         string `required:"" help:"Name of the metadata member."`
 	DataDir      string `required:"" type:"path" help:"The member's data directory."`
+	Restore      bool   `help:"Prepare for catalog restore or rebuild: the empty catalog stays closed. This is the default after the member's first initialization."`
 }
 
 func (c *catalogInitCommand) Run() error {
@@ -67,7 +69,29 @@ func (c *catalogInitCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return server.Initialize(identity, c.Name, c.DataDir)
+	isNew, err := server.Initialize(identity, c.Name, c.DataDir, c.Restore)
+	if err != nil {
+		return err
+	} else if isNew {
+		fmt.Printf("Initialized %s for a new cluster. After a loss of the catalog, repeat the command with --restore.\n", c.Name)
+	} else {
+		fmt.Printf("Initialized %s. An empty catalog stays closed: start the members, and run vodstore catalog restore or rebuild, or vodstore catalog create for a new cluster.\n", c.Name)
+	}
+	return nil
+}
+
+type catalogCreateCommand struct {
+	catalogFlags `embed:""`
+}
+
+func (c *catalogCreateCommand) Run(ctx context.Context) error {
+	return c.useCatalog(func(store *catalog.Catalog, _ *credentials.Credentials) error {
+		err := store.Create(ctx)
+		if err == nil {
+			fmt.Println("Created an empty catalog.")
+		}
+		return err
+	})
 }
 
 type catalogStatusCommand struct {

@@ -36,7 +36,7 @@ func (c *initCommand) Run() error {
 	}
 	fmt.Printf("Created cluster %s with %d catalog shards in %s.\n", created.ClusterID, created.ShardCount, c.Credentials)
 	fmt.Printf("Each metadata member uses its port and the next %d. The API token is in %s.\n", 2*created.ShardCount, created.Path(credentials.TokensFile))
-	fmt.Println("Run `vodstore catalog init` once on each member, then start the nodes.")
+	fmt.Println("Run `vodstore catalog init` once on each member and `vodstore storage format` for each disk, then start the nodes.")
 	return nil
 }
 

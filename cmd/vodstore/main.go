@@ -63,6 +63,9 @@ func main() {
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
+	} else if len(arguments) > 1 && arguments[0] == "storage" && arguments[1] == "format" {
+		// As a subcommand it would inherit the required flags of a storage node.
+		arguments = append([]string{"storage format"}, arguments[2:]...)
 	}
 	parsed, err := parser.Parse(arguments)
 	parser.FatalIfErrorf(err)

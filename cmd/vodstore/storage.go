@@ -4,13 +4,17 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/sovira/vodstore/internal/platform/autotune"
 	"github.com/sovira/vodstore/internal/storage"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 type storageCommand struct {
@@ -24,4 +28,22 @@ func (c *storageCommand) Run(ctx context.Context) error {
 	}
 	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20, GarbagePercent: 25})
 	return storage.Run(ctx, c.Config)
+}
+
+type storageFormatCommand struct {
+	Directories []string `arg:"" name:"dir" type:"path" help:"The --data-dir of a new disk, which must be mounted. It is created if necessary."`
+}
+
+func (c *storageFormatCommand) Run() error {
+	for _, directory := range c.Directories {
+		if err := fragmentstore.Format(directory); err != nil {
+			return err
+		}
+		totalBytes, _, err := fragmentstore.OSFileSystem{}.GetSpace(directory)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Formatted %s, on a file system of %s.\n", directory, humanize.Bytes(uint64(totalBytes)))
+	}
+	return nil
 }

@@ -25,13 +25,17 @@ const (
 func (g *gateway) checkCatalog(ctx context.Context) error {
 	if err := g.waitForRegistry(ctx); err != nil {
 		return err
-	} else if len(g.registry.Load().storageNames) == 0 {
-		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")
 	}
-	if err := g.catalog.CheckComplete(ctx); !errors.Is(err, catalog.ErrTooFewNodes) {
+	switch err := g.catalog.CheckComplete(ctx); {
+	case errors.Is(err, catalog.ErrCatalogReplaced):
+		return err
+	case len(g.registry.Load().storageNames) == 0:
+		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")
+	case errors.Is(err, catalog.ErrTooFewNodes):
+		return nil
+	default:
 		return err
 	}
-	return nil
 }
 
 // waitForCompleteCatalog returns once the catalog has been complete, or when ctx ends.

@@ -35,8 +35,15 @@ func (s *server) retryOnCatalog(ctx context.Context, operation func(*catalog.Cat
 	return err
 }
 
-func (s *server) loadDirectories(ctx context.Context) (byPath map[string]cluster.DataDirectory, err error) {
+// loadDirectories lets a new node wait while the catalog is closed. Its registration would prevent a restore,
+// and its ID may be that of another node.
+func (s *server) loadDirectories(ctx context.Context, hasNodeID func() bool) (byPath map[string]cluster.DataDirectory, err error) {
 	err = s.retryOnCatalog(ctx, func(client *catalog.Catalog) (err error) {
+		if !hasNodeID() {
+			if err := client.CheckNotReplaced(ctx); err != nil {
+				return err
+			}
+		}
 		byPath, err = client.GetDataDirectories(ctx, s.Name)
 		return err
 	})

@@ -47,7 +47,7 @@ type testNode struct {
 func newConfig(loaded *credentials.Credentials, name, directory string) Config {
 	return Config{
 		Config:  node.Config{Name: name, Credentials: loaded.Directory, Listen: "127.0.0.1:0", LogLevel: slog.LevelError + 1},
-		DataDir: []string{directory}, AllowInjection: true, DiskChannels: 8, MaxOpenFiles: 64,
+		DataDir: []string{directory}, AutoFormat: true, AllowInjection: true, DiskChannels: 8, MaxOpenFiles: 64,
 	}
 }
 

@@ -39,8 +39,10 @@ const (
 // Config holds the flags of a storage node.
 type Config struct {
 	node.Config `embed:""`
-	DataDir     []string `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
-	Zone        string   `help:"Failure domain, such as a rack. A video's fragments are spread evenly over the zones."`
+	DataDir     []string `required:"" type:"path" help:"Data directory, prepared by vodstore storage format. Repeat it, once for each disk."`
+	// AutoFormat is off because a node cannot tell a new disk from the mount point of a missing one (journal/explicit-identity.md).
+	AutoFormat bool   `help:"Format data directories that are not formatted, although one may be the mount point of a missing disk. For local clusters and tests."`
+	Zone       string `help:"Failure domain, such as a rack. A video's fragments are spread evenly over the zones."`
 	// AllowInjection lets benchmarks emulate disks. It is off because an API client could then slow
 	// the node down (journal/benchmark-method.md).
 	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
@@ -182,18 +184,15 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	if err != nil {
 		return err
 	}
-	knownDirectories, err := s.loadDirectories(ctx)
-	if err != nil {
-		return err
-	}
 	startedAt := time.Now()
 	// Opening comes first, so that a process with a locked or foreign directory never registers.
 	s.store, err = fragmentstore.Open(fragmentstore.Config{
-		FileSystem: fileSystem, Directories: s.config.DataDir, KnownDirectories: knownDirectories, Logger: s.Logger,
+		FileSystem: fileSystem, Directories: s.config.DataDir, AutoFormat: s.config.AutoFormat, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
 		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
-		RecoverDirectories: func(isNeeded func() bool, mayLackMount bool) (map[string]cluster.DataDirectory, error) {
-			return s.recoverDirectories(ctx, isNeeded, mayLackMount)
+		LoadKnownDirectories: func(hasNodeID func() bool) (map[string]cluster.DataDirectory, error) {
+			defer func() { startedAt = time.Now() }()
+			return s.loadDirectories(ctx, hasNodeID)
 		},
 	})
 	if err != nil {
@@ -212,7 +211,6 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	if err := s.recordDirectories(ctx); err != nil {
 		return err
 	}
-	_ = s.store.WriteDirectoryRecord(ctx, s.newDirectoryRecord()) // replicateDirectories repeats it.
 	s.Ready.Store(true)
 	s.Logger.Info("storage node is ready", "node_id", registration.ID, "address", s.Address,
 		"copy_count", s.store.GetStatus().CopyCount, "index_seconds", indexTime.Seconds())
@@ -242,7 +240,6 @@ func (s *server) maintain(ctx context.Context) {
 	go s.markers.Run(ctx)
 	go s.keepRegistration(ctx)
 	go wait.Repeat(ctx, directoryRecordInterval, func() { _ = s.recordDirectories(ctx) }) // The next call repeats what fails.
-	go s.replicateDirectories(ctx)
 	go s.maintainWindows(ctx)
 	go wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	context.AfterFunc(ctx, func() { s.Ready.Store(false) })

@@ -1,6 +1,6 @@
 # blank_nodes_open_empty_catalog
 
-Open for 12 or more blank nodes, with an external etcd or if no member's credentials directory has an initialization record.
+Closed by [creation permits and `catalog init --restore`](../explicit-identity.md#catalogs), which replace the initialization record described below. `TestLostCatalogStaysClosedBesideTwelveBlankNodes` replaces the expected failure.
 
 **Found by** a model-run reading of the fix of [running_gateway_empty_catalog](running_gateway_empty_catalog.md).
 

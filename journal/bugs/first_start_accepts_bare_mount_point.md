@@ -23,3 +23,5 @@ Refusing an empty directory that is no mount point was implemented. The expected
 No rule can close the rest. Take two machines with the same flags, files, mount table and catalog. On one, a script mounts a disk a minute later; on the other, nothing ever does. The second is a documented
 installation, which must store copies. The node's inputs are equal until the mount, so it stores them on the first too. A delay only moves the minute. Only the operator can supply the difference, by a configured mount.
 A node that starts without any of its disks on an empty catalog, before `catalog restore` or `rebuild`, is in the same state unless the members are known to be a replacement.
+
+**Closed** by [explicit formatting](../explicit-identity.md), which replaces the reading of `/etc/fstab` and the records on disks and peers. `TestFirstStartRefusesAnUnconfiguredMountThatIsMissing` is an ordinary test, and `TestStorageNodeUsesOnlyFormattedDirectories` runs the commands.

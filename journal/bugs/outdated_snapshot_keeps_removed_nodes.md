@@ -1,4 +1,4 @@
-# Removed nodes stay in the roster of a snapshot that was restored without a rebuild (open)
+# Removed nodes stay in the roster of a snapshot that was restored without a rebuild
 
 **Found by** a model-run check of the fix for [restored_snapshot_omits_returned_nodes](restored_snapshot_omits_returned_nodes.md), which caused it.
 
@@ -10,3 +10,5 @@ The next rebuild waited for them, and no video could start. After `catalog decla
 **Not fixed.** A roster does not say whether a removal precedes the snapshot, which needs a new field. Without the entry, a rebuild omits acknowledged videos.
 
 **Test.** `TestRemovalAfterARestoredSnapshotShrinksTheRoster` is an expected failure.
+
+**Closed** by the [removal of external etcd](../explicit-identity.md#external-etcd), with its tests.

@@ -22,3 +22,5 @@ The first upgraded leader of an incarnation now records a random entry for all e
 If the clocks stepped back, a lost node can know a higher incarnation than the catalog. Its roster then keeps removed nodes, and the next rebuild counts them as unread.
 
 **What failed.** The catalog's revision cannot order rosters, because a restored snapshot reaches the lost revisions again. A counter of returns has the same defect.
+
+**Closed** by the [removal of external etcd](../explicit-identity.md#external-etcd), with its tests.

@@ -14,3 +14,5 @@ A build that skips one ID fails the test in that way.
 **Cost.** One more start of a cluster in such a run.
 
 **Rejected.** Keeping the 12 lowest IDs. An empty node could then get the skipped ID, and would not conflict with an intact one.
+
+**Replaced.** The restart avoided the case. The test now always skips ID 1, keeps the 12 lowest IDs, and expects a conflict only of the empty nodes that got the ID of an intact one. The node with the skipped ID runs through the rebuild.

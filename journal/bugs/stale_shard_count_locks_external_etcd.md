@@ -24,3 +24,5 @@ Inferring the count from the common divisor of the ID hashes in shard 0 refused 
 - As the first upgraded client, `catalog rebuild` stored a count that was too high although records contradicted it. It now refuses a last shard without records if 8 sampled records of the others belong to it (`TestRebuildWithTooManyShardsLocksNobodyOut`).
   A stricter check would prevent the rebuild that misplaced records need, so with fewer the count is still stored.
 - A rebuild leaves the records that a misconfigured gateway of v0.6.0 wrote to another shard. Such a video was listed twice, and once after its delete. Listings now omit those records, as lookups do (`TestDeletedVideoIsNotListedFromAnotherShard`).
+
+**Closed** by the [removal of external etcd](../explicit-identity.md#external-etcd), with its tests.

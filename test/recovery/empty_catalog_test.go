@@ -1,8 +1,10 @@
 package recovery_test
 
 import (
+	"cmp"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
-	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func (f *fixture) openCatalog() *catalog.Catalog {
@@ -27,48 +29,63 @@ func (f *fixture) eraseDirectory(name string) {
 	require.NoError(f.t, os.RemoveAll(f.GetProcess(name).DataDirectory))
 }
 
-// splitStorageNames returns the names of the storage nodes with IDs up to lastID, and those of the others.
-func (f *fixture) splitStorageNames(lastID video.NodeID) (lowerNames, higherNames []string) {
-	store := f.openCatalog()
-	for _, name := range f.ListNames(cluster.RoleStorage) {
-		node, err := store.GetNode(f.t.Context(), name)
-		if require.NoError(f.t, err); node.ID <= lastID {
-			lowerNames = append(lowerNames, name)
-		} else {
-			higherNames = append(higherNames, name)
-		}
-	}
-	return lowerNames, higherNames
+// startFixtureWithSkippedID leaves node ID 1 unassigned, as a registration does that is retried.
+func startFixtureWithSkippedID(t *testing.T, storageNodeCount int) *fixture {
+	return startConfiguredFixture(t, localcluster.Config{
+		StorageNodes: storageNodeCount, ShardCount: 2, ExtraFlags: map[cluster.Role][]string{cluster.RoleController: {"--move-grace=0s"}},
+		PrepareProcess: func(process *localcluster.Process) error {
+			if process.Name != "storage-0" {
+				return nil
+			}
+			identity, err := credentials.Load(process.Arguments[slices.Index(process.Arguments, "--credentials")+1])
+			if err == nil {
+				catalogtest.PutRawValue(t, identity, "", "c/node-counter")
+			}
+			return err
+		},
+	})
 }
 
-// replaceCluster stops the cluster, and starts a new one in another directory and on other ports.
-func (f *fixture) replaceCluster() {
-	f.Stop()
-	config := f.Config
-	config.Directory, config.BasePort = "", 0
-	f.Cluster = testcluster.Start(f.t, config)
-	var err error
-	f.client, err = f.NewClient()
+// listStorageNodes returns the registrations in the order of their IDs.
+func (f *fixture) listStorageNodes(store *catalog.Catalog) []cluster.Node {
+	nodes, err := store.ListNodes(f.t.Context())
 	require.NoError(f.t, err)
+	nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return node.Role != cluster.RoleStorage })
+	return slices.SortedFunc(slices.Values(nodes), func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// Nodes without data register first, so the empty catalog looks like that of a new cluster.
+func (f *fixture) waitForLog(name, expected string) {
+	f.t.Helper()
+	f.waitUntil(func(collector *assert.CollectT) {
+		output, err := os.ReadFile(f.GetLogPath(name))
+		require.NoError(collector, err)
+		require.Contains(collector, string(output), expected, name)
+	})
+}
+
+// Nodes without data start first. They wait, unless the operator creates a catalog by mistake. They then get the
+// IDs of intact nodes, and one that the lost catalog had skipped.
 func TestEmptyNodesStartBeforeTheRebuildBesideARunningGateway(t *testing.T) {
-	const emptyCount = video.ParityFragments + 1
-	f := startFixture(t, video.TotalFragments+emptyCount)
-	intactNames, emptyNames := f.splitStorageNames(video.TotalFragments)
-	// A retried registration skips an ID, but an intact node must own each ID that an empty node will get.
-	for range 5 {
-		if len(emptyNames) != emptyCount {
-			f.replaceCluster()
-			intactNames, emptyNames = f.splitStorageNames(video.TotalFragments)
+	t.Parallel()
+	t.Run("closed", func(t *testing.T) { startEmptyNodesBeforeTheRebuild(t, false) })
+	t.Run("created", func(t *testing.T) { startEmptyNodesBeforeTheRebuild(t, true) })
+}
+
+func startEmptyNodesBeforeTheRebuild(t *testing.T, isCreated bool) {
+	f := startFixtureWithSkippedID(t, video.TotalFragments+video.ParityFragments+1)
+	store := f.openCatalog()
+	var emptyNames []string
+	stoppedNames, isIntactID := f.ListNames(cluster.RoleController), map[video.NodeID]bool{}
+	for index, node := range f.listStorageNodes(store) {
+		if index < video.TotalFragments {
+			stoppedNames, isIntactID[node.ID] = append(stoppedNames, node.Name), true
+		} else {
+			emptyNames = append(emptyNames, node.Name)
 		}
 	}
-	require.Len(t, emptyNames, emptyCount)
-	store, ctx := f.openCatalog(), t.Context()
+	require.False(t, isIntactID[1])
 	f.drainNodes(emptyNames...)
 	f.uploadVideo("pilot")
-	stoppedNames := append(f.ListNames(cluster.RoleController), intactNames...)
 	for _, name := range stoppedNames {
 		f.Kill(name)
 	}
@@ -81,24 +98,25 @@ func TestEmptyNodesStartBeforeTheRebuildBesideARunningGateway(t *testing.T) {
 	}
 	for _, name := range emptyNames {
 		require.NoError(t, f.Restart(name))
-		f.waitUntil(func(collector *assert.CollectT) {
-			_, err := store.GetNode(ctx, name)
-			require.NoError(collector, err)
-		})
+		f.waitForLog(name, "the catalog is empty and closed")
 	}
 	require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode("/v1/videos/pilot"))
+	require.Empty(t, f.listStorageNodes(store))
+	var conflicting []cluster.Node
+	if isCreated {
+		f.RequireCatalogCommand(t, "create")
+		f.waitUntil(func(collector *assert.CollectT) { require.Len(collector, f.listStorageNodes(store), len(emptyNames)) })
+		conflicting = slices.DeleteFunc(f.listStorageNodes(store), func(node cluster.Node) bool { return !isIntactID[node.ID] })
+		require.NotEmpty(t, conflicting)
+	}
 
 	for _, name := range stoppedNames {
 		require.NoError(t, f.Restart(name))
 	}
-	for _, name := range emptyNames {
-		f.waitUntil(func(collector *assert.CollectT) {
-			output, err := os.ReadFile(f.GetLogPath(name))
-			require.NoError(collector, err)
-			require.Contains(collector, string(output), "restart it on empty data directories")
-		})
-		f.eraseDirectory(name)
-		require.NoError(t, f.Restart(name))
+	for _, node := range conflicting {
+		f.waitForLog(node.Name, "restart it on empty data directories")
+		f.eraseDirectory(node.Name)
+		require.NoError(t, f.Restart(node.Name))
 	}
 	f.waitUntil(func(collector *assert.CollectT) {
 		output, err := f.RunCatalogCommand(t, "declare-lost", append([]string{"--accept-data-loss"}, emptyNames...)...)
@@ -122,14 +140,10 @@ func TestBlankNodesDoNotOpenAReplacedCatalog(t *testing.T) {
 	for _, name := range stoppedNames {
 		require.NoError(t, f.Restart(name))
 	}
-	f.waitUntil(func(collector *assert.CollectT) {
-		for _, name := range storageNames {
-			output, err := os.ReadFile(f.GetLogPath(name))
-			require.NoError(collector, err)
-			require.Regexp(collector, "catalog init was repeated|storage node is ready", string(output))
-		}
-		require.Equal(collector, http.StatusOK, f.getStatusCode("/readyz"))
-	})
+	for _, name := range storageNames {
+		f.waitForLog(name, "the catalog is empty and closed")
+	}
+	f.waitUntil(func(collector *assert.CollectT) { require.NotZero(collector, f.getStatusCode("/healthz")) })
 	assert.Equal(t, http.StatusServiceUnavailable, f.getStatusCode("/v1/videos/pilot"))
 	entries, err := os.ReadDir(mountPoint)
 	require.NoError(t, err)

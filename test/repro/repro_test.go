@@ -46,6 +46,9 @@ func TestScripts(t *testing.T) {
 			}
 			command := exec.CommandContext(t.Context(), path, executable)
 			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "SOURCE_DIR="+testcluster.GetModuleDirectory(), "PYTHONDONTWRITEBYTECODE=1")
+			if filepath.Dir(path) != "adoption" { // The other harnesses format no directories.
+				command.Env = append(command.Env, "VODSTORE_AUTO_FORMAT=true")
+			}
 			output, err := command.CombinedOutput()
 			if command.ProcessState.ExitCode() == 1 && strings.Contains(string(knownIssues), "`"+name+"`") {
 				t.Skipf("known issue %s:\n%s", name, output)

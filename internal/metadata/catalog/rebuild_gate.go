@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,11 +19,11 @@ var ErrRebuilding = fmt.Errorf("%w: the catalog is being rebuilt from the storag
 // ErrShardClosed is the ErrRebuilding of a shard that has lost commits, until an operator's command begins the next incarnation.
 var ErrShardClosed = fmt.Errorf("%w, and repeat vodstore catalog restore or recover if it was interrupted", ErrRebuilding)
 
-// ErrTooFewNodes means that an empty catalog may replace a lost one, which only a storage node with data can reveal.
-var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty: start the storage nodes, or after a loss of the catalog, run vodstore catalog restore or rebuild", ErrUnavailable)
+// ErrTooFewNodes means that an empty catalog does not answer yet. A new one opens once it has the storage nodes for a video.
+var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty", ErrUnavailable)
 
-// ErrCatalogReplaced is the ErrTooFewNodes of a catalog that is known to replace another, so that further storage nodes do not open it.
-var ErrCatalogReplaced = fmt.Errorf("%w", ErrTooFewNodes)
+// ErrCatalogReplaced is the ErrTooFewNodes of a catalog that may replace a lost one, so that further storage nodes do not open it.
+var ErrCatalogReplaced = fmt.Errorf("%w and closed: run vodstore catalog restore or rebuild, or vodstore catalog create if the cluster has never had a video", ErrTooFewNodes)
 
 // ErrShardLost means that a shard which has answered before is empty, although shard 0 is not.
 var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", ErrUnavailable)
@@ -106,7 +107,7 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		if records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil {
 			return err
 		} else if len(records.Kvs) == 0 {
-			return fmt.Errorf("%w (%d storage nodes have registered, expected at least %d)", ErrTooFewNodes, nodeCount, video.TotalFragments)
+			return cmp.Or(c.CheckNotReplaced(ctx), fmt.Errorf("%w: %d storage nodes have registered, expected at least %d", ErrTooFewNodes, nodeCount, video.TotalFragments))
 		}
 	case state.keySnapshot[openedKey] != nil || state.fence.Incarnation == 0 && shard.shardCountRevision.Load() != 0:
 		// A concurrent call may have written the key since the caller's read.
@@ -115,7 +116,7 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		} else if state.keySnapshot[openedKey] != nil {
 			return fmt.Errorf("%w (shard %d is empty)", ErrShardLost, shard.index)
 		}
-		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrCatalogReplaced)
+		return fmt.Errorf("%w (it was replaced while this process ran)", ErrCatalogReplaced)
 	}
 	if err := c.CheckNotReplaced(ctx); err != nil {
 		return err

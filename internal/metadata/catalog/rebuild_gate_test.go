@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -31,23 +30,4 @@ func TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes(t *testing.T) {
 	}
 	_, err = client.GetVideo(ctx, "pilot")
 	require.ErrorIs(t, err, catalog.ErrNotFound)
-}
-
-// An external etcd has no record of an earlier initialization.
-func TestLostCatalogAnswersNoLookupBesideTwelveBlankNodes(t *testing.T) {
-	client, err := catalog.Open(catalogtest.StartCredentials(t, 1))
-	require.NoError(t, err)
-	defer client.Close()
-	for index := range video.TotalFragments {
-		_, err := registerStorage(t.Context(), client, fmt.Sprint("blank-", index), 0)
-		require.NoError(t, err)
-	}
-	_, lookupErr := client.GetVideo(t.Context(), "pilot")
-	_, err = registerStorage(t.Context(), client, "intact", video.TotalFragments+1)
-	require.NoError(t, err)
-	require.ErrorIs(t, client.CheckComplete(t.Context()), catalog.ErrRebuilding)
-	if errors.Is(lookupErr, catalog.ErrNotFound) {
-		t.Skip("known issue blank_nodes_open_empty_catalog: a lookup got 404 before an intact node revealed the loss")
-	}
-	require.ErrorIs(t, lookupErr, catalog.ErrUnavailable)
 }

@@ -22,6 +22,8 @@ const (
 	ownerFile          = "member.json"
 	ownerFormatVersion = 1
 	lockFile           = "member.lock"
+	// replacementFile means that the directory may replace a lost one, so that an empty catalog stays closed.
+	replacementFile = "replacement"
 )
 
 // directoryOwner is the content of ownerFile. It omits addresses, which may change.
@@ -33,34 +35,58 @@ type directoryOwner struct {
 	MemberNames   []string `json:"member_names"`
 }
 
-// Initialize prepares the data directory of one member of a new cluster, or for a restore. It keeps existing
-// replicas. In a running cluster it is harmless: the new replicas are treated like an old disk.
-func Initialize(identity *credentials.Credentials, name, dataDirectory string) error {
+// Initialize prepares the data directory of one member, and keeps existing replicas. In a running cluster it is
+// harmless: the new replicas are treated like an old disk. isNew means that the member has used its creation permit,
+// now or before, and so keeps no empty catalog closed. isRestore discards the permit.
+func Initialize(identity *credentials.Credentials, name, dataDirectory string, isRestore bool) (isNew bool, err error) {
 	memberIndex, err := findMember(identity, name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	lock, err := openDataDirectory(identity, name, dataDirectory)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer lock.Close()
-	for shardIndex := range identity.ShardCount {
-		files, err := etcdadapter.NewFiles(identity, memberIndex, shardIndex, dataDirectory)
-		if err == nil && !fileutil.Exist(files.Directory) {
-			if hasInitializationRecord(identity, name) {
-				err = writeClusterID(filepath.Join(dataDirectory, replacementFile), identity)
-			}
-			if err == nil {
-				err = files.Install(nil, 0)
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("initialize shard %d in %s: %w", shardIndex, dataDirectory, err)
+	missing, err := findMissingReplicas(identity, memberIndex, dataDirectory)
+	if err == nil && (len(missing) > 0 || isRestore) {
+		err = markReplacement(identity, dataDirectory)
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, files := range missing {
+		if err := files.Install(nil, 0); err != nil {
+			return false, fmt.Errorf("initialize %s: %w", files.Directory, err)
 		}
 	}
-	writeInitializationRecord(identity, name)
-	return nil
+	if identity.ConsumeCreationPermit(name) && !isRestore && isReplacement(dataDirectory) {
+		err = errors.Join(os.Remove(filepath.Join(dataDirectory, replacementFile)), fsync.SyncPaths(dataDirectory))
+	}
+	return !isReplacement(dataDirectory), err
+}
+
+func findMissingReplicas(identity *credentials.Credentials, memberIndex int, dataDirectory string) (missing []*etcdadapter.Files, err error) {
+	for shardIndex := range identity.ShardCount {
+		files, err := etcdadapter.NewFiles(identity, memberIndex, shardIndex, dataDirectory)
+		if err != nil {
+			return nil, err
+		} else if !fileutil.Exist(files.Directory) {
+			missing = append(missing, files)
+		}
+	}
+	return missing, nil
+}
+
+func isReplacement(dataDirectory string) bool {
+	return fileutil.Exist(filepath.Join(dataDirectory, replacementFile))
+}
+
+func markReplacement(identity *credentials.Credentials, dataDirectory string) error {
+	if err := renameio.WriteFile(filepath.Join(dataDirectory, replacementFile), []byte(identity.ClusterID+"\n"), 0o600, renameio.WithTempDir(dataDirectory)); err != nil {
+		return err
+	}
+	return fsync.SyncPaths(dataDirectory)
 }
 
 // openDataDirectory locks a directory that is empty or belongs to this member, and claims it.

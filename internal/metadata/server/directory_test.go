@@ -16,25 +16,30 @@ func createIdentity(t *testing.T) *credentials.Credentials {
 	return identity
 }
 
+func initializeMember(identity *credentials.Credentials, name, directory string) error {
+	_, err := Initialize(identity, name, directory, false)
+	return err
+}
+
 func TestForeignDataDirectoryIsRefused(t *testing.T) {
 	identity, directory := createIdentity(t), t.TempDir()
-	require.NoError(t, Initialize(identity, "a", directory))
-	require.NoError(t, Initialize(identity, "a", directory))
-	require.ErrorContains(t, Initialize(identity, "b", directory), "it belongs to")
-	require.ErrorContains(t, Initialize(createIdentity(t), "a", directory), "it belongs to")
-	require.ErrorContains(t, Initialize(identity, "c", directory), "expected one of the metadata members")
+	require.NoError(t, initializeMember(identity, "a", directory))
+	require.NoError(t, initializeMember(identity, "a", directory))
+	require.ErrorContains(t, initializeMember(identity, "b", directory), "it belongs to")
+	require.ErrorContains(t, initializeMember(createIdentity(t), "a", directory), "it belongs to")
+	require.ErrorContains(t, initializeMember(identity, "c", directory), "expected one of the metadata members")
 
 	other := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(other, "fragments"), 0o700))
-	require.ErrorContains(t, Initialize(identity, "a", other), `it contains "fragments"`)
+	require.ErrorContains(t, initializeMember(identity, "a", other), `it contains "fragments"`)
 
 	lock, err := openDataDirectory(identity, "a", directory)
 	require.NoError(t, err)
-	require.ErrorContains(t, Initialize(identity, "a", directory), "in use by another process")
+	require.ErrorContains(t, initializeMember(identity, "a", directory), "in use by another process")
 	require.NoError(t, lock.Close())
 
 	identity.ShardCount++
-	require.ErrorContains(t, Initialize(identity, "a", directory), "ShardCount:2")
+	require.ErrorContains(t, initializeMember(identity, "a", directory), "ShardCount:2")
 }
 
 func TestCountShards(t *testing.T) {
@@ -43,16 +48,21 @@ func TestCountShards(t *testing.T) {
 	}
 }
 
-func TestOnlyASecondDataDirectoryIsAReplacement(t *testing.T) {
+func TestOnlyTheFirstInitializationOfAMemberIsForANewCatalog(t *testing.T) {
 	identity, directory := createIdentity(t), t.TempDir()
-	initializeMember := func(name, directory string) string {
-		require.NoError(t, Initialize(identity, name, directory))
-		return filepath.Join(directory, replacementFile)
+	isNew := func(name, directory string, isRestore bool) bool {
+		isNew, err := Initialize(identity, name, directory, isRestore)
+		require.NoError(t, err)
+		return isNew
 	}
-	require.NoFileExists(t, initializeMember("a", directory))
-	require.NoFileExists(t, initializeMember("a", directory))
-	require.NoFileExists(t, initializeMember("b", t.TempDir()))
-	require.FileExists(t, initializeMember("a", t.TempDir()))
+	require.True(t, isNew("a", directory, false))
+	require.True(t, isNew("a", directory, false), "the command is repeated")
+	require.False(t, isNew("a", t.TempDir(), false), "the permit is used")
+	require.False(t, isNew("a", directory, true))
+	require.False(t, isNew("b", t.TempDir(), true))
+	require.False(t, isNew("b", t.TempDir(), false), "the restore has discarded the permit")
+
+	require.NoError(t, identity.WriteCreationPermits())
 	identity.ClusterID = createIdentity(t).ClusterID
-	require.NoFileExists(t, initializeMember("a", t.TempDir()))
+	require.False(t, isNew("a", t.TempDir(), false), "the permit is of another cluster")
 }

@@ -11,13 +11,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -90,7 +87,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	self.isReplacement = fileutil.Exist(filepath.Join(config.DataDir, replacementFile))
+	missing, err := findMissingReplicas(process.Credentials, self.index, config.DataDir)
+	if err == nil && len(missing) > 0 { // The member may copy a closed catalog.
+		err = markReplacement(process.Credentials, config.DataDir)
+	}
+	if err != nil {
+		return err
+	}
+	self.isReplacement = isReplacement(config.DataDir)
 	if err := self.openReplicas(); err != nil {
 		return err
 	}
@@ -117,14 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		self.balanceLeaders(ctx)
 		return nil
 	})
-	// Initialize has not run for a member that has copied its shards, and wrote no record in v0.6.0.
-	recordInitialization := sync.OnceFunc(func() { writeInitializationRecord(process.Credentials, config.Name) })
-	wait.Repeat(ctx, readinessCheckInterval, func() {
-		isServing := self.getStatus().IsServing()
-		if process.Ready.Store(isServing); isServing {
-			recordInitialization()
-		}
-	})
+	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
 	return group.Wait()
 }
 

@@ -78,7 +78,7 @@ func decideStart(self int, reports []report, isForced bool) startDecision {
 		return startDecision{detail: "the database is damaged, and no majority of the members is intact: restart this machine, in case the " +
 			"fault was transient; then run `vodstore catalog recover` to continue from an intact member, or without one restore a backup on empty directories"}
 	default:
-		return startDecision{detail: "a majority of the members has no data: run `vodstore catalog init` for a new cluster, " +
+		return startDecision{detail: "a majority of the members has no data: run `vodstore catalog init` for a new cluster, `vodstore catalog init --restore` before a restore or rebuild, " +
 			"or `vodstore catalog recover` to continue from the remaining disks"}
 	}
 }

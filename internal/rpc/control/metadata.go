@@ -22,7 +22,7 @@ type MemberStatus struct {
 	ProcessID string `json:"process_id,omitempty"`
 	// IsDiskHung means that a write to the data directory has not returned for seconds.
 	IsDiskHung bool `json:"disk_hung,omitempty"`
-	// IsReplacement means that the cluster had a catalog before `catalog init` prepared the data directory.
+	// IsReplacement means that the data directory was not prepared for a new cluster, so that an empty catalog stays closed.
 	IsReplacement bool `json:"replacement,omitempty"`
 }
 

@@ -46,7 +46,7 @@ func Create(directory string, shardCount int, members []Member) (*Credentials, e
 		return nil, err
 	}
 	_, keyErr := createKey(filepath.Join(directory, KeyFile))
-	if err := errors.Join(keyErr, RenewCertificate(directory),
+	if err := errors.Join(keyErr, RenewCertificate(directory), (&Credentials{Identity: identity, Directory: directory}).WriteCreationPermits(),
 		writeSecrets(filepath.Join(directory, TokensFile), []string{rand.Text()}),
 		writeSecrets(filepath.Join(directory, SigningKeysFile), []string{rand.Text()})); err != nil {
 		return nil, err

@@ -71,7 +71,7 @@ func (d *disk) getPath(key video.CopyKey, size int64) string {
 	return filepath.Join(d.directory, formatFileName(key, size))
 }
 
-// claim creates, locks and identifies the data directory. It may be repeated.
+// claim locks and identifies the data directory, and with Config.AutoFormat creates it. It may be repeated.
 func (d *disk) claim() error {
 	fileSystem, known := d.store.config.FileSystem, *d.known.Load()
 	actual, err := d.checkMounted(known)
@@ -80,6 +80,9 @@ func (d *disk) claim() error {
 	}
 	// A failed disk is unmounted for its replacement, so its mount point is kept although a later step fails.
 	d.setKnown(actual)
+	if err := d.checkFormatted(); err != nil {
+		return err
+	}
 	if d.lock.Load() == nil {
 		if err := makeDurableDirectory(fileSystem, d.root); err != nil {
 			return err

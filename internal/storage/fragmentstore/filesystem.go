@@ -29,7 +29,8 @@ type FileSystem interface {
 	GetSpace(path string) (totalBytes, freeBytes int64, err error)
 	// IsMountPoint reports whether path is on another file system than its parent.
 	IsMountPoint(path string) (bool, error)
-	DescribeMount(path string) (Mount, error)
+	// GetBindRoot returns the BindRoot of cluster.DataDirectory for a canonical path.
+	GetBindRoot(mountPoint string) (string, error)
 	// LockDirectory excludes other users of the directory until the result is closed.
 	LockDirectory(path string) (io.Closer, error)
 }

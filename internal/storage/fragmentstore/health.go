@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,7 +35,6 @@ type diskSession struct {
 	directorySync directorySync
 	// listingSlot is held by the one listing that may be in progress.
 	listingSlot *semaphore.Weighted
-	recordMutex sync.Mutex // serializes writeDirectoryRecord
 }
 
 // outageError is the cause of a session's end.

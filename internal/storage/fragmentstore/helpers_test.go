@@ -25,7 +25,7 @@ func newConfig(fileSystem fragmentstore.FileSystem, directories ...string) fragm
 		directories = []string{dataDirectory}
 	}
 	return fragmentstore.Config{
-		FileSystem: fileSystem, Directories: directories, MaxOpenFiles: 4, Logger: slog.New(slog.DiscardHandler),
+		FileSystem: fileSystem, Directories: directories, AutoFormat: true, MaxOpenFiles: 4, Logger: slog.New(slog.DiscardHandler),
 		Owner: fragmentstore.Owner{ClusterID: "cluster-a", NodeName: "storage-0"},
 	}
 }

@@ -19,7 +19,7 @@ import (
 
 const identityFileName = "storage.json"
 
-// Owner is the node that a data directory belongs to.
+// Owner is the node that a data directory belongs to. It is zero from Format until the first claim.
 type Owner struct {
 	ClusterID string `json:"cluster_id"`
 	NodeName  string `json:"node_name"`
@@ -80,6 +80,7 @@ func claimDirectory(fileSystem FileSystem, directory string, owner Owner, nodeID
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, erasure.ErrCorrupt):
 	case err != nil:
 		return actual, err
+	case actual.directoryIdentity == directoryIdentity{FormatVersion: formatVersion}:
 	case actual.directoryIdentity != identity && actual.directoryIdentity != directoryIdentity{FormatVersion: formatVersion, Owner: owner}:
 		return actual, fmt.Errorf("%w: %s has %s, expected %s", ErrForeignDirectory, path, actual.encode(), expected.encode())
 	}
@@ -121,6 +122,10 @@ func readIdentity(fileSystem FileSystem, path string) (identity identityFile, er
 		return identity, erasure.ErrCorrupt
 	}
 	return parsed, nil
+}
+
+func (d *disk) readIdentity() (identityFile, error) {
+	return readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
 }
 
 // GetNodeID returns the node ID in the data directories, or 0 if they are new.

@@ -137,9 +137,9 @@ func (m monitoredFileSystem) IsMountPoint(path string) (bool, error) {
 	return m.FileSystem.IsMountPoint(path)
 }
 
-func (m monitoredFileSystem) DescribeMount(path string) (Mount, error) {
+func (m monitoredFileSystem) GetBindRoot(path string) (string, error) {
 	defer m.beginCall(path, hungReadTimeout)()
-	return m.FileSystem.DescribeMount(path)
+	return m.FileSystem.GetBindRoot(path)
 }
 
 func (m monitoredFileSystem) LockDirectory(path string) (io.Closer, error) {

@@ -1,16 +1,18 @@
 package fragmentstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// ListDirectories returns the value of Config.KnownDirectories for the next start. It performs no I/O.
+// ListDirectories returns the result of Config.LoadKnownDirectories for the next start. It performs no I/O.
 func (s *Store) ListDirectories() map[string]cluster.DataDirectory {
 	byPath := map[string]cluster.DataDirectory{}
 	for _, disk := range s.disks {
@@ -19,6 +21,21 @@ func (s *Store) ListDirectories() map[string]cluster.DataDirectory {
 		byPath[disk.root] = directory
 	}
 	return byPath
+}
+
+func (s *Store) loadKnownDirectories(ctx context.Context) (err error) {
+	var known map[string]cluster.DataDirectory
+	hasNodeID := func(disk *disk) bool {
+		identity, err := runOnDisk(ctx, disk, disk.readIdentity)
+		return err == nil && identity.NodeID != 0
+	}
+	if s.config.LoadKnownDirectories != nil {
+		known, err = s.config.LoadKnownDirectories(func() bool { return slices.ContainsFunc(s.disks, hasNodeID) })
+	}
+	for _, disk := range s.disks {
+		disk.known.Store(new(known[disk.root]))
+	}
+	return err
 }
 
 // resolveRoot returns the data directory without symbolic links, whose own ancestors may be on another file system.
@@ -45,19 +62,18 @@ func (d *disk) findMountPoint() (string, error) {
 }
 
 // checkMounted returns known with the present mount. It fails if the disk that held the data directory is not
-// mounted, unless the directory itself has been moved from that disk.
+// mounted, unless the directory itself has been moved from that disk. The path may then show a directory that
+// Config.AutoFormat would accept, or one that was formatted before the mount, or the original of a copy.
 func (d *disk) checkMounted(known cluster.DataDirectory) (actual cluster.DataDirectory, err error) {
 	actual.ID = known.ID
 	if actual.MountPoint, err = d.findMountPoint(); err != nil {
 		return actual, err
 	} else if actual.MountPoint != "" {
-		mount, err := d.store.config.FileSystem.DescribeMount(actual.MountPoint)
-		if err != nil {
+		if actual.BindRoot, err = d.store.config.FileSystem.GetBindRoot(actual.MountPoint); err != nil {
 			return actual, err
 		}
-		actual.BindRoot = mount.BindRoot
 	}
-	identity, err := readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
+	identity, err := d.readIdentity()
 	// A backup may describe a node that has since been removed, and installed again under its name.
 	isOutdated := known.NodeID != 0 && identity.NodeID > known.NodeID
 	if isOnParentFileSystem(actual, known) && !isOutdated && (err != nil || known.ID == "" || identity.DirectoryID != known.ID) {
@@ -67,8 +83,6 @@ func (d *disk) checkMounted(known cluster.DataDirectory) (actual cluster.DataDir
 		}
 		return actual, fmt.Errorf("no file system is mounted at %s, which held the data directory %s: mount the disk or its replacement, or use another path as --data-dir",
 			location, d.root)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return actual, d.checkConfiguredMounts(actual.MountPoint)
 	}
 	return actual, nil
 }
@@ -80,31 +94,6 @@ func isOnParentFileSystem(directory, mounted cluster.DataDirectory) bool {
 		return directory.MountPoint == "" || strings.HasPrefix(mounted.MountPoint, directory.MountPoint+"/")
 	}
 	return directory.BindRoot != mounted.BindRoot && strings.HasSuffix(directory.BindRoot, mounted.BindRoot)
-}
-
-// checkConfiguredMounts fails if a configured mount between mountPoint and the data directory is missing.
-func (d *disk) checkConfiguredMounts(mountPoint string) error {
-	defer d.calls.end(d.calls.begin(d.root, 0, hungReadTimeout))
-	for path := d.resolveRoot(); path != mountPoint && path != filepath.Dir(path); path = filepath.Dir(path) {
-		if mount, err := d.store.config.FileSystem.DescribeMount(path); mount.MissingSource != "" {
-			return fmt.Errorf("no file system is mounted at %s, although %s configures one for the new data directory %s: mount the disk, or remove that entry",
-				path, mount.MissingSource, d.root)
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
-// isInEmptyDirectory reports whether the data directory, or its nearest existing ancestor, has no entries.
-func (d *disk) isInEmptyDirectory() (bool, error) {
-	for path := d.root; ; path = filepath.Dir(path) {
-		isEmpty := true
-		err := d.store.config.FileSystem.ListDirectory(path, func(string) { isEmpty = false })
-		if !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
-			return isEmpty, err
-		}
-	}
 }
 
 // checkNotExchanged returns an error unless the directory at the disk's path is the one that was indexed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
 )
@@ -20,19 +21,13 @@ type switchedFileSystem struct {
 	mountPoint string
 }
 
-// describedFileSystem has a mount table with one entry.
-type describedFileSystem struct {
+// boundFileSystem has a bind mount at mountPoint.
+type boundFileSystem struct {
 	switchedFileSystem
-	path  string
-	mount fragmentstore.Mount
+	bindRoot string
 }
 
-func (f *describedFileSystem) DescribeMount(path string) (mount fragmentstore.Mount, _ error) {
-	if path == f.path {
-		mount = f.mount
-	}
-	return mount, nil
-}
+func (f *boundFileSystem) GetBindRoot(string) (string, error) { return f.bindRoot, nil }
 
 func (f *switchedFileSystem) IsMountPoint(path string) (bool, error) {
 	_, err := f.FileSystem.IsMountPoint(path)
@@ -84,36 +79,13 @@ func TestDeletionsDoNotApplyToADiskThatIsMountedLater(t *testing.T) {
 	require.NoError(t, stored.compareWith(store))
 }
 
-func TestFirstStartRefusesAConfiguredMountThatIsMissing(t *testing.T) {
-	for _, directory := range []string{"/a", "/a/data"} {
-		fileSystem := &describedFileSystem{switchedFileSystem{FileSystem: faultfs.New()}, "/a", fragmentstore.Mount{MissingSource: "/etc/fstab"}}
-		require.NoError(t, fileSystem.MakeDirectory("/a"))
-		store := openStore(t, fileSystem, directory, "/b")
-		store.ProbeDisk(0)
-		requireDiskStates(t, store, api.DiskFailed, api.DiskHealthy)
-		require.NoError(t, fileSystem.ListDirectory("/a", func(name string) { t.Errorf("%s was created below the bare mount point", name) }))
-
-		fileSystem.mountPoint, fileSystem.mount = "/a", fragmentstore.Mount{}
-		require.NoError(t, fileSystem.MakeDirectory("/a/data"))
-		store.ProbeDisk(0)
-		requireDiskStates(t, store, api.DiskHealthy, api.DiskHealthy)
-	}
-}
-
-func TestMissingMountKeepsADirectoryInUse(t *testing.T) {
-	original, stored := faultfs.New(), newWholeCopy()
-	require.NoError(t, stored.writeTo(openStore(t, original, "/a")))
-	fileSystem := &describedFileSystem{switchedFileSystem{FileSystem: original}, "/a", fragmentstore.Mount{MissingSource: "/etc/fstab"}}
-	require.NoError(t, stored.compareWith(openStore(t, fileSystem, "/a")))
-}
-
 func TestBindMountOfABareMountPointIsRefused(t *testing.T) {
 	for _, bindRoot := range []string{"", "/data"} {
-		fileSystem := &describedFileSystem{switchedFileSystem{faultfs.New(), "/a"}, "/a", fragmentstore.Mount{BindRoot: bindRoot}}
+		fileSystem := &boundFileSystem{switchedFileSystem{faultfs.New(), "/a"}, bindRoot}
 		require.NoError(t, fileSystem.MakeDirectory("/a"))
 		store := openStore(t, fileSystem, "/a")
 		bindEmptyDirectory := func(bindRoot string) {
-			fileSystem.FileSystem, fileSystem.mount.BindRoot = faultfs.New(), bindRoot
+			fileSystem.FileSystem, fileSystem.bindRoot = faultfs.New(), bindRoot
 			require.NoError(t, fileSystem.MakeDirectory("/a"))
 			store.ProbeDisk(0)
 			store.ProbeDisk(0)
@@ -133,29 +105,11 @@ func TestMountPointOfAnEarlierNodeRefusesNoDirectoryOfItsSuccessor(t *testing.T)
 	for nodeID, expected := range map[video.NodeID]api.DiskState{1: api.DiskFailed, 2: api.DiskFailed, 3: api.DiskHealthy} {
 		config := newConfig(faultfs.New(), "/a", "/b")
 		openStore(t, config.FileSystem, "/a", "/b").SetNodeID(nodeID)
-		config.KnownDirectories = earlier.ListDirectories()
+		config.LoadKnownDirectories = func(func() bool) (map[string]cluster.DataDirectory, error) { return earlier.ListDirectories(), nil }
 		store, err := fragmentstore.Open(config)
 		require.NoError(t, err)
 		requireDiskStates(t, store, expected, api.DiskHealthy)
 		require.NoError(t, store.Close())
-	}
-}
-
-func TestFirstStartRefusesAnUnconfiguredMountThatIsMissing(t *testing.T) {
-	fileSystem, stored := &switchedFileSystem{FileSystem: faultfs.New()}, newWholeCopy()
-	require.NoError(t, fileSystem.MakeDirectory("/a"))
-	config := newConfig(fileSystem, "/a")
-	store, err := fragmentstore.Open(config)
-	if err != nil {
-		require.ErrorContains(t, err, "no file system is mounted")
-		return
-	}
-	require.NoError(t, stored.writeTo(store))
-	require.NoError(t, store.Close())
-
-	fileSystem.FileSystem, fileSystem.mountPoint = faultfs.New(), "/a"
-	if stored.compareWith(openStore(t, fileSystem, "/a")) != nil {
-		t.Skip("known issue first_start_accepts_bare_mount_point: the mount hides a copy that was stored below the bare mount point")
 	}
 }
 

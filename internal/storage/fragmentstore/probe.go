@@ -58,7 +58,7 @@ func (d *disk) probe(session *diskSession) {
 
 // checkOwner returns an error if the data directory was unmounted, emptied or exchanged.
 func (d *disk) checkOwner() error {
-	identity, err := readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
+	identity, err := d.readIdentity()
 	if errors.Is(err, erasure.ErrCorrupt) {
 		return d.checkNotExchanged(d.known.Load().ID) // The next claim rewrites the file.
 	} else if err != nil {
@@ -126,13 +126,13 @@ func (d *disk) repeatStuckReads() {
 	}
 }
 
-// reclaim is claim for a running node. It initializes an empty data directory, but creates none.
+// reclaim is claim for a running node. It creates no data directory.
 func (d *disk) reclaim() error {
 	if _, err := d.store.config.FileSystem.IsMountPoint(d.root); err != nil {
 		return err
 	}
-	if !errors.Is(d.checkOwner(), fs.ErrNotExist) && d.isIndexed.Load() {
-		if err := d.measureSpace(); err != nil {
+	if identity, err := d.readIdentity(); d.isIndexed.Load() && !errors.Is(err, fs.ErrNotExist) && (err != nil || identity.NodeID != 0) {
+		if err := d.measureSpace(); err != nil { // A directory in use has lost its copies.
 			return err
 		}
 	}

@@ -41,12 +41,11 @@ type Config struct {
 	FileSystem  FileSystem
 	Directories []string // one for each disk
 	Owner       Owner
-	// KnownDirectories is the last result of ListDirectories before this start, if there is one.
-	KnownDirectories map[string]cluster.DataDirectory
-	// RecoverDirectories, unless nil, is called if a directory would be accepted although none has a node ID or the
-	// node's record. While it waits, it must poll isNeeded, which becomes false when a disk is mounted.
-	// mayLackMount means that a directory, or its nearest existing ancestor, is empty like a bare mount point.
-	RecoverDirectories func(isNeeded func() bool, mayLackMount bool) (map[string]cluster.DataDirectory, error)
+	// AutoFormat accepts a directory that Format has not prepared, unless it is a known, bare mount point.
+	AutoFormat bool
+	// LoadKnownDirectories, unless nil, returns the last result of ListDirectories before this start. Open writes
+	// nothing until it returns. hasNodeID reads the disks, and reports whether a registered node has used one.
+	LoadKnownDirectories func(hasNodeID func() bool) (map[string]cluster.DataDirectory, error)
 	// ReserveBytes stay free on each disk. 0 selects 2% of the disk, and at most 4 GiB.
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads

@@ -43,11 +43,11 @@ func (c *Cluster) planProcesses(config Config) error {
 		return err
 	}
 	if len(storageIndexes) == 0 { // The cluster is new, or its first start was interrupted.
+		if err := loaded.WriteCreationPermits(); err != nil {
+			return err
+		}
 		for _, member := range loaded.Members {
-			if err := server.RemoveInitializationRecord(loaded, member.Name); err != nil {
-				return err
-			}
-			if err := server.Initialize(loaded, member.Name, c.getDataDirectory(member.Name)); err != nil {
+			if _, err := server.Initialize(loaded, member.Name, c.getDataDirectory(member.Name), false); err != nil {
 				return err
 			}
 		}
@@ -69,6 +69,11 @@ func (c *Cluster) planProcesses(config Config) error {
 			flags = append(flags, "--spool-dir", process.DataDirectory, "--policy", config.Policy)
 		case cluster.RoleController:
 			flags = append(flags, "--policy", config.Policy)
+		}
+		if role == cluster.RoleStorage && config.isOwnExecutable {
+			flags = append(flags, "--auto-format")
+		} else if role == cluster.RoleStorage {
+			process.environment = []string{"VODSTORE_AUTO_FORMAT=true"} // An earlier release would refuse the flag.
 		}
 		process.Arguments = append(append(process.Arguments, flags...), config.ExtraFlags[role]...)
 		c.Processes = append(c.Processes, process)

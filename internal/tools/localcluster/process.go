@@ -29,6 +29,8 @@ type Process struct {
 	DataDirectory string       `json:"data_dir"`
 	Arguments     []string     `json:"argv"`
 
+	environment []string // beside that of this process
+
 	mutex  sync.Mutex
 	handle *os.Process
 	exited chan struct{}
@@ -103,8 +105,9 @@ func (c *Cluster) Restart(name string) error {
 	defer log.Close()
 	command := exec.Command(process.Arguments[0], process.Arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
+	command.Env = append(os.Environ(), process.environment...)
 	if process.Role == cluster.RoleStorage && len(c.Processes) > manyProcesses {
-		command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // The last value of a name is used.
+		command.Env = append([]string{"GOMAXPROCS=2"}, command.Env...) // The last value of a name is used.
 	}
 	// Its own process group keeps Ctrl-C from the node, so that Stop decides the order.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

@@ -225,10 +225,8 @@ func (f *FileSystem) IsMountPoint(path string) (bool, error) {
 	return false, f.performOn("IsMountPoint", path, path, func(*inode) error { return nil })
 }
 
-// DescribeMount finds no mounts.
-func (f *FileSystem) DescribeMount(string) (fragmentstore.Mount, error) {
-	return fragmentstore.Mount{}, nil
-}
+// GetBindRoot finds no bind mounts.
+func (f *FileSystem) GetBindRoot(string) (string, error) { return "", nil }
 
 // LockDirectory excludes nothing.
 func (f *FileSystem) LockDirectory(path string) (io.Closer, error) {
