@@ -175,13 +175,18 @@ func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) 
 	}
 }
 
-// computeUploadWeights returns weights that fall with free space below the fleet's mean. If
+func (f *fleet) getSpaceBytes(node int) float64 {
+	return float64(f.nodes[node].Status.StoredBytes) + float64(f.nodes[node].Status.FreeBytes)
+}
+
+// computeUploadWeights returns weights that follow each node's size, and fall with free space below the fleet's mean. If
 // optimized, they are also proportional to speed, and up to twice or half as large for load.
 func (f *fleet) computeUploadWeights(optimized bool) []float64 {
-	var freeSum, utilizationSum, count float64
+	var freeSum, sizeSum, utilizationSum, count float64
 	for node := range f.nodes {
 		if f.canStore(video.NodeID(node), 0) {
 			freeSum += float64(f.nodes[node].Status.FreeBytes)
+			sizeSum += f.getSpaceBytes(node)
 			utilizationSum += f.utilizations[node]
 			count++
 		}
@@ -191,7 +196,8 @@ func (f *fleet) computeUploadWeights(optimized bool) []float64 {
 		if !f.canStore(video.NodeID(node), 0) {
 			continue
 		}
-		weights[node] = min(1, float64(f.nodes[node].Status.FreeBytes)/(freeSum/count))
+		// The size limits a new node's share of the new videos. With a limit of 1, small nodes would fill first.
+		weights[node] = count * min(f.getSpaceBytes(node)/sizeSum, float64(f.nodes[node].Status.FreeBytes)/freeSum)
 		if optimized {
 			loadFactor := (utilizationSum/count + idleUtilization) / (f.utilizations[node] + idleUtilization)
 			weights[node] *= f.getPlacementSpeed(video.NodeID(node)) * min(max(loadFactor, 0.5), 2)
