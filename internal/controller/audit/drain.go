@@ -6,16 +6,21 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // overdueUploadGrace lets a gateway renew its upload after an outage of the metadata store.
 const overdueUploadGrace = 3 * time.Second
+
+const drainedNoticeTimeout = 2 * time.Second
 
 // isDrainEnding reports whether a drain waits only for intents or retirements, which end by time.
 func (a *Auditor) isDrainEnding() bool {
@@ -53,11 +58,13 @@ func (a *Auditor) finishDrain(ctx context.Context, server *health.Server, drain 
 	if err := a.publishRemovals(ctx, retired); err != nil {
 		return err
 	}
-	_, err := a.config.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
+	_, err := health.Call(ctx, a.config.Fleet, server.ID, drainedNoticeTimeout, control.NotifyDrained, &control.DrainedNotice{Revision: server.Revision})
+	mayMissDrain := err != nil && connect.CodeOf(err) != connect.CodeUnimplemented
+	_, err = a.config.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
 		if stored.Mode != cluster.ModeDrained && stored.Revision != server.Revision {
 			return fmt.Errorf("node %q changed to revision %d during the scan of revision %d", server.Name, stored.Revision, server.Revision)
 		}
-		stored.Mode = cluster.ModeDrained
+		stored.Mode, stored.MayMissDrain = cluster.ModeDrained, mayMissDrain
 		return nil
 	})
 	if err == nil {

@@ -84,9 +84,9 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 		for _, presumed := range absent {
 			state.known.Set(presumed, api.CopyMissing)
 		}
-		// The inventories may precede a new version's files, so only its task may give it a first count.
-		isNew := s.view.GetClusterTime().Sub(placement.CreatedAt) <= uploadCompletionTime
-		if needs = state.assess(); !isNew || s.repairer.missingFragments.contains(placement.Version) {
+		// The inventories may precede the files of an upload or of a running task, so only a task may give their version a first count.
+		hasNewFiles := s.view.GetClusterTime().Sub(placement.CreatedAt) <= uploadCompletionTime || s.repairer.queue.isClaimed(placement.Version)
+		if needs = state.assess(); !hasNewFiles || s.repairer.missingFragments.contains(placement.Version) {
 			missingCount = needs.missingCount
 		}
 	}

@@ -187,3 +187,22 @@ func TestRemovedNodesOfARestoredBackupCountTowardNoQuorum(t *testing.T) {
 		require.True(t, pollReachableNodes(t, nodes, isReachable)("film"))
 	})
 }
+
+func TestRangesGiveEvidenceOnlyWithinTheRegistryLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hasEvidence := func(outageDuration time.Duration, deadCount video.NodeID) bool {
+			poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
+				if id <= deadCount {
+					return nil, errUnreachable
+				}
+				return &control.RemovalList{CompleteAge: 2 * outageDuration}, nil
+			})
+			poller.updateNodes(createNodes(100), time.Time{})
+			poller.pollNodes(t.Context(), time.Now().Add(-outageDuration))
+			return !poller.removals.getPollTime(0).IsZero()
+		}
+		require.True(t, hasEvidence(markers.RegistryLease, 10))
+		require.False(t, hasEvidence(markers.RegistryLease+time.Second, 10))
+		require.True(t, hasEvidence(10*markers.RegistryLease, markers.MaxUnreadNodes))
+	})
+}

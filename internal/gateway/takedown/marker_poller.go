@@ -2,14 +2,11 @@ package takedown
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
@@ -56,7 +53,7 @@ func (r *markedRemovals) containsVersion(reference video.Reference, commitOrder 
 }
 
 // markerPoller reads removals from the storage nodes. Two quorums include a holder of each acknowledged removal:
-// all but markers.MaxUnreadNodes nodes of the cluster, and markers.MinReadNodes nodes of its partition's range.
+// all but markers.MaxUnreadNodes nodes of the cluster, and markers.MinReadNodes nodes of its partition's range, for markers.RegistryLease.
 type markerPoller struct {
 	client   *http.Client
 	removals *markedRemovals
@@ -130,6 +127,9 @@ func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time)
 	defer cancel()
 	startedAt := time.Now()
 	quorums, partitionsByNode := p.createQuorums(catalogPolledAt)
+	if startedAt.Sub(catalogPolledAt) > markers.RegistryLease {
+		clear(partitionsByNode) // Any of its nodes may have left a range.
+	}
 	var (
 		mutex        sync.Mutex
 		calls        sync.WaitGroup
@@ -143,9 +143,7 @@ func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time)
 		calls.Go(func() {
 			request := &control.ListRemovalsRequest{MaxAge: startedAt.Sub(selectLatest(catalogPolledAt, node.readAt)) + markerPollTimeout, LastNodeID: lastNodeID, MinOrder: p.minOrder}
 			list, err := control.ListRemovals.CallNode(ctx, p.client, node.ID, node.Address, request)
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				list = &control.RemovalList{CompleteAge: math.MaxInt64} // Streams must survive an outage of metadata during an upgrade too.
-			} else if err != nil {
+			if err != nil {
 				return
 			}
 			answeredAt, partitions := time.Now(), partitionsByNode[node.ID]

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -56,7 +55,6 @@ func TestMarkerQuorumIntersectsEveryWrite(t *testing.T) {
 		"8 drained nodes are up":   {affectedCount: 8, list: &control.RemovalList{CompleteAge: time.Hour, IsDrained: true}, mode: cluster.ModeDrained, hasQuorum: true},
 		"5 nodes have restarted":   {affectedCount: 5, list: &control.RemovalList{CompleteAge: time.Second}},
 		"5 nodes have joined":      {affectedCount: 5, list: &control.RemovalList{CompleteAge: time.Hour, NewNodeCount: 5}},
-		"all nodes run v0.6.0":     {affectedCount: 20, err: connect.NewError(connect.CodeUnimplemented, errDown), hasQuorum: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {

@@ -6,8 +6,14 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// ListRemovals tells a gateway without metadata of takedowns. A node of v0.6.0 answers with CodeUnimplemented.
+// ListRemovals tells a gateway without metadata of takedowns.
 const ListRemovals Procedure[ListRemovalsRequest, RemovalList] = "/vodstore.v1.Storage/ListRemovals"
+
+// NotifyDrained makes a node set RemovalList.IsDrained before the catalog allows its removal. A node of v0.7.0 answers with CodeUnimplemented.
+const NotifyDrained Procedure[DrainedNotice, Empty] = "/vodstore.v1.Storage/NotifyDrained"
+
+// DrainedNotice has the revision of the registration whose drain has ended.
+type DrainedNotice struct{ Revision int64 }
 
 // ListRemovalsRequest selects the markers with IsDeleted that the node has received within MaxAge.
 type ListRemovalsRequest struct {
