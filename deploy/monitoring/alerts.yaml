@@ -37,6 +37,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Admission refuses {{ $value | humanizePercentage }} of the starts. Add storage nodes or gateway cache."
+      - alert: VodstoreUploadsRefused
+        expr: sum by (reason) (increase(vodstore_gateway_upload_refusals_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Uploads get 503 for the reason {{ $labels.reason }}. See vodstore status."
+      - alert: VodstoreTooFewNodesHaveSpace
+        expr: count(sum by (instance) (vodstore_storage_disk_free_bytes) / sum by (instance) (vodstore_storage_disk_total_bytes) > 0.05) < 12
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} storage nodes have 5% of their space free. An upload needs 12 with room."
       - alert: VodstoreNodeDown
         expr: up{job="vodstore"} == 0
         for: 5m

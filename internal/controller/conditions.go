@@ -19,7 +19,8 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	unreadable.Videos = durability.UnreadableVideoIDs
 	conditions.Add(durability.UnreadableVideos, "video cannot be played", "videos cannot be played", unreadable)
 	conditions.Add(noRedundancyCount, "video stops playing with one more failure", "videos stop playing with one more failure", critical)
-	conditions.AddNodeStates(l.describeNodes(view, report))
+	conditions.AddNodeStates(markFullDisks(l.describeNodes(view, report), view))
+	conditions = append(conditions, l.peers.listUploadConditions()...)
 	conditions.AddNodes(listBlockedDrains(view, report), "drain cannot finish", "drains cannot finish")
 	if names := listStoppedDrainedNodes(view); len(names) > markers.MaxUnreadNodes {
 		conditions.AddNodes(names, "", "drained nodes are down, and count as failed for takedowns: run vodstore node remove")

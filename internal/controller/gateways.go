@@ -72,6 +72,7 @@ func (s *peerSet) pollGateway(entry *peer, applyReport func(gatewayName string, 
 			s.recordPoll(entry, err)
 			if err == nil {
 				entry.hasSecretsError.Store(report.HasSecretsError)
+				entry.uploadRefusal.Store(new(report.UploadRefusal))
 				applyReport(registration.Name, report)
 			}
 		case <-entry.notify:

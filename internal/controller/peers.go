@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // peer is a gateway or a controller. peerSet.mutex guards its fields.
@@ -28,7 +29,9 @@ type peer struct {
 	// unreachableNodes are the storage nodes that the next poll asks about.
 	unreachableNodes []video.NodeID
 
-	hasSecretsError atomic.Bool // in the last report
+	// These are from the last report.
+	hasSecretsError atomic.Bool
+	uploadRefusal   atomic.Pointer[control.UploadRefusal]
 }
 
 // peerSet tracks the registered gateways and controllers.

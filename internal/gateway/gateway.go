@@ -90,6 +90,7 @@ type gateway struct {
 	playback  *playback.Server
 	forwarder *forwarding.Forwarder
 	badCopies badCopyQueue
+	refusals  uploadRefusals
 
 	secrets        atomic.Pointer[secrets]
 	registry       atomic.Pointer[registry]
@@ -237,6 +238,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		GetSigningKeys: func() signing.Keys { return g.secrets.Load().signingKeys },
 	})
 	g.metrics = newMetrics(registerer)
+	g.refusals.counts = newUploadRefusalCounter(registerer)
 	return g
 }
 

@@ -23,8 +23,6 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 	status, err := callLeader(ctx, g, control.GetStatus, &control.Empty{}, timeout)
 	if err != nil {
 		status = &api.Status{Health: api.Health{Conditions: listLeaderlessConditions(g.describeNodes(ctx, g.registry.Load().nodes))}}
-	} else if status.Health.Level == "" { // The leader runs v0.4.
-		status.Health.Conditions = []api.Condition{{Level: api.HealthWarning, Message: "the leading controller is too old to report health", Nodes: []string{status.Controller}}}
 	} else {
 		status.Health.Conditions = append(status.Health.Conditions, g.listConnectionConditions(ctx, timeout)...)
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 type metrics struct {
@@ -21,6 +23,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		demandEntries: factory.NewCounter(prometheus.CounterOpts{Name: "demand_entries_total", Help: "Videos in the reports to the controller."}),
 		problems:      factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses by HTTP status."}, []string{"status"}),
 	}
+}
+
+func newUploadRefusalCounter(registerer prometheus.Registerer) *prometheus.CounterVec {
+	counts := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: "upload_refusals_total", Help: "Uploads that got 503, by reason."}, []string{"reason"})
+	for reason := range control.UploadRefusalCauses {
+		counts.WithLabelValues(string(reason)) // An increase needs the zero.
+	}
+	return counts
 }
 
 func (m *metrics) recordProblem(status int) { m.problems.WithLabelValues(strconv.Itoa(status)).Inc() }

@@ -25,6 +25,7 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 	}
 	var report control.GatewayReport
 	report.HasSecretsError = g.secrets.Load().hasReloadError
+	report.UploadRefusal = g.refusals.getRecentReason()
 	report.ReachableNodes = g.describeReachableNodes(poll.UnreachableNodes)
 	g.playback.FillReport(&report)
 	g.metrics.demandEntries.Add(float64(len(report.Demand.Videos)))

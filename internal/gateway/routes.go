@@ -55,6 +55,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		MaxUploadBytes: int64(g.config.MaxUploadBytes),
 		Ingest:         g.ingestResumable,
 		ReadClock:      g.readClock,
+		CheckSpace:     g.checkSpoolSpace,
 
 		CheckPrecondition: g.checkResumablePrecondition,
 	})

@@ -44,6 +44,8 @@ type GatewayReport struct {
 	Playback  PlaybackCounters
 	// HasSecretsError means that a file of secrets is unreadable or invalid, so that a retired secret may be valid.
 	HasSecretsError bool
+	// UploadRefusal is that of a recent upload which no success has followed.
+	UploadRefusal UploadRefusal `cbor:",omitempty"`
 	// ReachableNodes holds those of the poll's UnreachableNodes that the gateway does not suspect.
 	ReachableNodes map[video.NodeID]NodeObservation `cbor:",omitempty"`
 }

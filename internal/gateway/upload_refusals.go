@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// uploadRefusalLifetime is how long health names a refusal that no success has followed.
+const uploadRefusalLifetime = 20 * time.Second
+
+// uploadRefusals counts the uploads that get 503, and remembers the last. The zero value has no metric.
+type uploadRefusals struct {
+	counts *prometheus.CounterVec
+
+	mutex       sync.Mutex // guards the following fields
+	reason      control.UploadRefusal
+	sourceBytes int64
+	refusedAt   time.Time
+}
+
+// classifyUploadError returns "" for an error that is not the cluster's.
+func classifyUploadError(err error) control.UploadRefusal {
+	_, isBacklog := errors.AsType[*transport.BacklogError](err)
+	switch {
+	case errors.Is(err, catalog.ErrTooFewMarkers):
+		return control.RefusalMarkers
+	case errors.Is(err, catalog.ErrUnavailable):
+		return control.RefusalCatalog
+	case !errors.Is(err, ingest.ErrUnavailable):
+		return ""
+	case isBacklog:
+		return control.RefusalOverload
+	case strings.Contains(err.Error(), "no space"): // The write protocol carries only the text of a node's error.
+		return control.RefusalSpace
+	}
+	return control.RefusalNodes
+}
+
+// recordResult follows each attempt to store a source. The success of a smaller one ends no refusal.
+func (r *uploadRefusals) recordResult(ctx context.Context, sourceBytes int64, err error) {
+	if reason := classifyUploadError(err); reason != "" && ctx.Err() == nil {
+		r.recordRefusal(reason, sourceBytes)
+	} else if err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if sourceBytes >= r.sourceBytes || r.reason != control.RefusalSpace {
+			r.reason = ""
+		}
+	}
+}
+
+func (r *uploadRefusals) recordRefusal(reason control.UploadRefusal, sourceBytes int64) {
+	if r.counts != nil {
+		r.counts.WithLabelValues(string(reason)).Inc()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reason, r.sourceBytes, r.refusedAt = reason, sourceBytes, time.Now()
+}
+
+func (r *uploadRefusals) getRecentReason() control.UploadRefusal {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.refusedAt) > uploadRefusalLifetime {
+		return ""
+	}
+	return r.reason
+}
+
+// checkSpoolSpace is for resumable uploads.
+func (g *gateway) checkSpoolSpace(size int64) error {
+	err := g.config.SpoolDir.CheckSpace(size)
+	if err != nil {
+		g.refusals.recordRefusal(control.RefusalSpool, size)
+	}
+	return err
+}
