@@ -706,7 +706,7 @@ components:
         duration_seconds: {type: number}
         segment_count: {type: integer}
         source_name: {type: string, description: "The file's name, if the ID was derived from it and cannot spell it."}
-        playback_path: {type: string, description: Signed and expiring; valid on every gateway.}
+        playback_path: {type: string, description: Signed and expiring; valid on every gateway. It is empty for a token with only the scopes delete and operate.}
         playback_expires_at: {type: string, format: date-time}
         dash_path: {type: string, description: "The playback path for DASH players. Absent in lists, and without an MPD."}
         fragments:

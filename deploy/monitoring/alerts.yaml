@@ -62,7 +62,7 @@ groups:
         annotations:
           summary: "No controller leads and reaches the catalog. Playback continues, but nothing is repaired."
       - alert: VodstoreCatalogShardWithoutLeader
-        expr: max by (shard) (vodstore_metadata_is_leader) == 0 or (absent(vodstore_metadata_is_leader) and on () present_over_time(vodstore_metadata_is_leader[1d]))
+        expr: max by (shard) (vodstore_metadata_is_leader) == 0 or absent(vodstore_metadata_is_leader)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/tus"
@@ -45,6 +46,23 @@ func (p principal) isAllowed(pattern string) bool {
 	return p.hasFullAccess || slices.ContainsFunc(p.scopes, func(scope credentials.Scope) bool {
 		return slices.Contains(patternsByScope[scope], pattern) || slices.Contains(patternsByScope[scope], route)
 	})
+}
+
+// redactRecord removes what the scopes of p do not grant. A token that can edit a track gets a playback path anyway.
+func (p principal) redactRecord(record *api.Video) *api.Video {
+	if !p.isAllowed("GET /v1/videos") {
+		record.Warnings = nil // They name hidden files.
+	}
+	if !slices.ContainsFunc([]string{"GET /v1/videos/{id}/link", "GET /v1/videos/{id}/source", "PUT /v1/videos/{id}"}, p.isAllowed) {
+		record.PlaybackPath, record.DASHPath, record.PlaybackExpiresAt = "", "", time.Time{}
+	}
+	return record
+}
+
+// getCaller returns the principal of an authorized request.
+func (g *gateway) getCaller(request *http.Request) principal {
+	caller, _ := g.findPrincipal(request.Header.Get("Authorization")) // A revoked token has no scopes.
+	return caller
 }
 
 // findPrincipal looks tokens up by digest, so its duration reveals nothing about them.

@@ -32,8 +32,9 @@ func (g *gateway) searchVideos(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	result := api.SearchResult{Videos: make([]api.Video, len(found.Matches)), ScannedCount: found.ScannedCount, NextAfter: found.NextAfter}
+	caller := g.getCaller(request)
 	for index, placement := range found.Matches {
-		result.Videos[index] = *g.describeVideo(placement)
+		result.Videos[index] = *caller.redactRecord(g.describeVideo(placement))
 	}
 	return writeJSON(writer, http.StatusOK, result)
 }
