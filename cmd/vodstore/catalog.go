@@ -126,7 +126,7 @@ func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []catalo
 		}
 		for index, shard := range status.Shards {
 			if shard.IsOverQuota { // This is no error, because the rolling restart that ends it waits for this command's success.
-				shard.Detail += "; exceeds its quota and refuses writes"
+				shard.Detail += "; is near its quota and refuses uploads"
 			}
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
 		}

@@ -22,7 +22,7 @@ func TestCatalogStatusNamesAFullShard(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, new(catalogStatusCommand).printStatuses(&output, []catalog.MemberStatus{{MemberStatus: member}}))
 	require.Contains(t, output.String(), "follower\n")
-	require.Contains(t, output.String(), "leader; exceeds its quota")
+	require.Contains(t, output.String(), "leader; is near its quota")
 }
 
 func TestCatalogBackupKeepsSymbolicLink(t *testing.T) {

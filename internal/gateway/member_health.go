@@ -87,7 +87,7 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: "no video can be started until a controller has rebuilt the catalog"})
 	}
 	for _, index := range r.listFullShards() {
-		message := fmt.Sprintf("catalog shard %d has exceeded its quota and refuses writes: see \"Changing shards or members\" in docs/recovery.md", index)
+		message := fmt.Sprintf("catalog shard %d has exceeded three quarters of its quota and refuses uploads, and at the quota all writes: see \"Changing shards or members\" in docs/recovery.md", index)
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: message})
 	}
 	return conditions

@@ -34,7 +34,7 @@ func TestHealthIsCriticalWithAFullShard(t *testing.T) {
 	conditions := memberReport{isAvailable: true, statuses: []catalog.MemberStatus{newMemberStatus("a", false, full), newMemberStatus("b", false, full)}}.listConditions()
 	require.Len(t, conditions, 1)
 	require.Equal(t, api.HealthCritical, conditions[0].Level)
-	require.Contains(t, conditions[0].Message, "shard 0 has exceeded its quota")
+	require.Contains(t, conditions[0].Message, "shard 0 has exceeded three quarters of its quota")
 }
 
 func TestHealthIsCriticalOnlyWithALostShard(t *testing.T) {

@@ -53,7 +53,7 @@ func (g *gateway) waitForCompleteCatalog(ctx context.Context) {
 func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		path := request.URL.Path
-		isEarly := !g.wasCatalogComplete.Load() && (path == playback.AuthorizationPath || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos"))
+		isEarly := !g.wasCatalogComplete.Load() && (playback.IsAuthorization(path) || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos"))
 		if isEarly || strings.HasPrefix(path, tus.BasePath) {
 			ctx, cancel := context.WithTimeout(request.Context(), rebuildCheckTimeout)
 			err := g.checkCatalog(ctx)

@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const (
@@ -29,11 +31,15 @@ func (s *Server) CompactIfLeader(ctx context.Context, revision int64) error {
 	return nil
 }
 
+func (s *Server) isInTakedownReserve() bool {
+	return catalog.IsInTakedownReserve(s.etcd.Backend().SizeInUse(), s.etcd.Cfg.QuotaBackendBytes)
+}
+
 // ClearQuotaAlarm lets writes resume once this replica, which had exceeded the quota, has been
 // defragmented by a restart.
 func (s *Server) ClearQuotaAlarm(ctx context.Context) (err error) {
 	alarms := s.etcd.Alarms()
-	s.isOverQuota.Store(slices.ContainsFunc(alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }))
+	s.isOverQuota.Store(s.isInTakedownReserve() || slices.ContainsFunc(alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }))
 	for _, alarm := range alarms {
 		if alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(s.etcd.MemberID()) && s.etcd.Backend().Size() < QuotaBytes*9/10 {
 			ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)

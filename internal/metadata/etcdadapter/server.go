@@ -57,6 +57,7 @@ type Config struct {
 	LogLevel        slog.Level
 	RefusesClients  func() bool
 	Peers           PeerVerifier
+	quotaBytes      int64 // 0 selects QuotaBytes
 }
 
 // Server is a running replica.
@@ -146,6 +147,9 @@ func (s *Server) refuseClientCall(ctx context.Context, request any, _ *grpc.Unar
 	if err := s.getRefusal(); err != nil {
 		return nil, err
 	}
+	if err := catalog.RefuseNewUpload(ctx, request); err != nil && s.isInTakedownReserve() {
+		return nil, err
+	}
 	response, err := handle(ctx, request)
 	return response, cmp.Or(s.getRefusal(), err)
 }
@@ -207,7 +211,7 @@ func (c *Config) newServerConfig() config.ServerConfig {
 		ElectionTicks: electionTicks,
 		PreVote:       true,
 
-		QuotaBackendBytes:   QuotaBytes,
+		QuotaBackendBytes:   cmp.Or(c.quotaBytes, QuotaBytes),
 		BackendFreelistType: bolt.FreelistMapType,
 		// A commit of the database blocks reads for its two fsyncs. Durability comes from the log.
 		BackendBatchInterval: time.Second,

@@ -52,7 +52,7 @@ type ShardStatus struct {
 	IsLeader      bool   `json:"is_leader"`
 	AppliedIndex  uint64 `json:"applied_index"`
 	DatabaseBytes int64  `json:"database_bytes"`
-	// IsOverQuota means that the shard refuses writes, because the database of a replica is full.
+	// IsOverQuota means that the shard refuses uploads or all writes, because the database of a replica is nearly full.
 	IsOverQuota bool `json:"is_over_quota,omitempty"`
 	// Damage is why the replica was stopped, until some minutes after it has been replaced.
 	Damage string `json:"damage,omitempty"`
