@@ -35,7 +35,7 @@ rule_files: [%q]
 tests:
   - interval: 1m
     promql_expr_test:
-      - {expr: &firing 'count(ALERTS{alertname="VodstoreCatalogShardWithoutLeader",alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: &firing 'count(ALERTS{alertname="VodstoreCatalogShardWithoutLeader",alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series: [{series: 'vodstore_metadata_is_leader{shard="0"}', values: 1x10}]
     promql_expr_test:
@@ -43,7 +43,7 @@ tests:
       - {expr: *firing, eval_time: 20m, exp_samples: [{value: 1}]}
 `
 
-func TestLeaderlessShardAlertNeedsMetadataMembers(t *testing.T) {
+func TestAbsentMetadataMembersFireAnAlert(t *testing.T) {
 	runRuleTest(t, leaderlessShardRuleTest)
 }
 
