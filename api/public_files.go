@@ -12,7 +12,7 @@ type PublicPatterns struct {
 	Patterns []string `json:"patterns"`
 }
 
-// InitialRevision is the PublicFiles.Revision of a version whose files nobody has published or hidden since its upload.
+// InitialRevision is the PublicFiles.Revision of a version whose files nobody has published since its upload, in a video that never had a hide.
 const InitialRevision = "0"
 
 // PublicFilesUpdate is the body of PUT /v1/videos/{id}/public-files.
@@ -20,6 +20,8 @@ type PublicFilesUpdate struct {
 	Patterns []string `json:"patterns"`
 	// Additive publishes the files of Patterns, and changes no other file.
 	Additive bool `json:"additive,omitempty"`
+	// KeepHidden, with Additive, publishes no file that is on the video's list of hidden files.
+	KeepHidden bool `json:"keep_hidden,omitempty"`
 	// IfRevision, unless empty, refuses the update if PublicFiles.Revision differs. Send it with If-Match.
 	IfRevision string `json:"if_revision,omitempty"`
 }
@@ -30,15 +32,17 @@ type PublicFiles struct {
 	Version      string             `json:"version"`
 	Patterns     []string           `json:"patterns"`
 	Unreferenced []UnreferencedFile `json:"unreferenced"`
-	// Revision changes with the patterns of Version. v0.6.0 omits it.
+	// Revision changes with the patterns of Version, and with HiddenPatterns.
 	Revision string `json:"revision,omitempty"`
 	// MayBeInherited means that a track edit may have copied the patterns, so files may have been hidden even at InitialRevision.
 	MayBeInherited bool `json:"may_be_inherited,omitempty"`
 	// HidesAreListed means that no upload can publish a file that was hidden in Version. It is false
 	// if v0.7.0, or a cluster in its upgrade, may have recorded a hide in the patterns alone.
 	HidesAreListed bool `json:"hides_are_listed,omitempty"`
-	// HasPredecessor means that Version is not known to be the video's first.
-	HasPredecessor bool `json:"has_predecessor,omitempty"`
+	// HasPredecessor is unused.
+	HasPredecessor bool `json:"-"`
+	// HiddenPatterns is the video's list of hidden files, which applies to every version and to later uploads.
+	HiddenPatterns []string `json:"hidden_patterns,omitempty"`
 }
 
 // UnreferencedFile is a file of a package that no playlist references.
@@ -53,8 +57,11 @@ type UnreferencedFile struct {
 // HiddenFiles lists the files that a request has hidden in at least one version.
 type HiddenFiles struct {
 	Hidden []UnreferencedFile `json:"hidden"`
-	// Unlisted means that the files are hidden but Hidden is incomplete, because the catalog is being rebuilt or a version is unreadable.
+	// Unlisted means that the hide is in effect, but that Hidden is incomplete and a pattern may be
+	// misspelled, because the catalog is being rebuilt or a version is unreadable.
 	Unlisted bool `json:"unlisted,omitempty"`
+	// StoredVersionsOnly means that a node still runs v0.7.0, so the hide does not apply to later uploads.
+	StoredVersionsOnly bool `json:"stored_versions_only,omitempty"`
 }
 
 var wildcardEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)

@@ -18,13 +18,14 @@ func (c *Client) SetPublicFiles(ctx context.Context, id string, patterns []strin
 	return c.UpdatePublicFiles(ctx, id, api.PublicFilesUpdate{Patterns: patterns}, precondition)
 }
 
-// UpdatePublicFiles is SetPublicFiles with the options that preserve a concurrent hide. A gateway of v0.6.0 refuses them with 400.
+// UpdatePublicFiles is SetPublicFiles with the options that preserve a concurrent hide.
 func (c *Client) UpdatePublicFiles(ctx context.Context, id string, update api.PublicFilesUpdate, precondition Precondition) error {
 	update.Patterns = append([]string{}, update.Patterns...)
 	return c.callVideo(ctx, id, request{method: http.MethodPut, path: "/public-files", header: precondition.formatHeader(), slowResponse: true}, update, nil)
 }
 
-// HideFiles hides the files that patterns select in every version of a video, and returns those that were public.
+// HideFiles hides the files that patterns select in every version of a video and in its later uploads, and returns those that were public.
+// If a pattern matches no file, it hides nothing and returns an api.Problem with Unmatched.
 // The list is incomplete during a rebuild of the catalog or if a version is unreadable, which HideFilesWithResult reports.
 func (c *Client) HideFiles(ctx context.Context, id string, patterns []string) ([]api.UnreferencedFile, error) {
 	result, err := c.HideFilesWithResult(ctx, id, patterns)

@@ -8,11 +8,8 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"regexp"
 	"slices"
-	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
+	"sync"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -23,7 +20,7 @@ import (
 type FilesCommand struct {
 	List    filesListCommand    `cmd:"" help:"List the hidden files of packages: video ID, path and bytes, separated by tabs."`
 	Publish filesPublishCommand `cmd:"" help:"Let viewers fetch files that no playlist references."`
-	Hide    filesHideCommand    `cmd:"" help:"Hide public files again."`
+	Hide    filesHideCommand    `cmd:"" help:"Hide files in every version and in later uploads, until they are published."`
 }
 
 // Help returns the examples of the command's help.
@@ -86,6 +83,8 @@ func (c *filesListCommand) Run(ctx context.Context, connection *client.Client) e
 // patternBatchSize keeps a list of literal patterns within the limit of video.ParsePublicFiles.
 const patternBatchSize = 1000
 
+const maxReportedPatternCount = 10
+
 // fileChange selects the files that publish and hide change.
 type fileChange struct {
 	Patterns  []string         `name:"pattern" required:"" xor:"files" sep:"none" placeholder:"PATTERN" help:"A file or directory, from the root of the package. * matches within one name, so '*' selects everything; ? and [...] match one character, or themselves. Repeatable."`
@@ -114,18 +113,24 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 		var changed []api.UnreferencedFile
 		for index := range files.Unreferenced {
 			if file := &files.Unreferenced[index]; !file.Public && selection[index].Public {
-				file.Public = true
+				file.Public, file.Denied = true, false
 				changed = append(changed, *file)
 			}
 		}
-		if len(changed) > 0 {
-			for batch := range slices.Chunk(api.BuildPublicPatterns(selection), patternBatchSize) {
+		if c.Change.From != nil && len(patterns) > patternBatchSize {
+			patterns = api.BuildPublicPatterns(selection)
+		}
+		isHiddenPattern := func(pattern string) bool {
+			return slices.Contains(files.HiddenPatterns, video.NormalizePattern(pattern))
+		}
+		if len(changed) > 0 || slices.ContainsFunc(patterns, isHiddenPattern) {
+			for batch := range slices.Chunk(patterns, patternBatchSize) {
 				if err := connection.UpdatePublicFiles(ctx, id, api.PublicFilesUpdate{Patterns: batch, Additive: true}, client.Precondition{IfVersion: files.Version}); err != nil {
 					return nil, err
 				}
 			}
 		}
-		files.Patterns, files.Unreferenced, files.Revision = api.BuildPublicPatterns(files.Unreferenced), changed, ""
+		files.Patterns, files.Unreferenced, files.Revision, files.HiddenPatterns = api.BuildPublicPatterns(files.Unreferenced), changed, "", nil
 		return files, nil
 	})
 }
@@ -180,169 +185,99 @@ func publishAfterSkip(ctx context.Context, connection *client.Client, stored *ap
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return !file.Public && selected.Contains(file.Path) })
+	if index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Denied && selected.Contains(file.Path) }); index >= 0 {
+		fmt.Fprintf(os.Stderr, "%s: --public selects %q, which stays hidden until 'vodstore files publish'\n", stored.ID, files.Unreferenced[index].Path)
+	}
+	index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool {
+		return !file.Public && !file.Denied && selected.Contains(file.Path)
+	})
 	if index < 0 {
 		return nil
 	} else if mayHaveHides(files) {
 		fmt.Fprintf(os.Stderr, "%s: --public was not applied, because %q may have been hidden after the upload; use 'vodstore files publish'\n", stored.ID, files.Unreferenced[index].Path)
 		return nil
 	}
-	return connection.UpdatePublicFiles(ctx, stored.ID, api.PublicFilesUpdate{Patterns: patterns, Additive: true, IfRevision: files.Revision}, client.Precondition{IfVersion: stored.Version})
+	update := api.PublicFilesUpdate{Patterns: patterns, Additive: true, KeepHidden: files.HidesAreListed, IfRevision: files.Revision}
+	return connection.UpdatePublicFiles(ctx, stored.ID, update, client.Precondition{IfVersion: stored.Version})
 }
 
 type filesHideCommand struct {
 	Change fileChange `embed:""`
 }
 
+// Run hides what it can, and then fails for the patterns that match nothing: in a named video, or in all selected ones.
 func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) error {
-	return c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
-		var changed []api.UnreferencedFile
-		isUnlisted, allPatterns := false, patterns
-		if c.Change.From == nil {
-			allPatterns = addLiteralPatterns(patterns)
+	var matchedPatterns sync.Map
+	err := c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
+		listForms := func(pattern string) []string { return addLiteralPatterns([]string{pattern}) }
+		if c.Change.From != nil {
+			listForms = func(pattern string) []string { return []string{pattern} }
 		}
-		hidePatterns := func(patterns []string) error {
-			for batch := range slices.Chunk(patterns, patternBatchSize) {
-				result, err := connection.HideFilesWithResult(ctx, id, batch)
-				if err != nil {
-					return err
-				}
-				changed, isUnlisted = append(changed, result.Hidden...), isUnlisted || result.Unlisted
-			}
-			return nil
+		var forms, unmatched []string
+		for _, pattern := range patterns {
+			forms = append(forms, listForms(pattern)...)
 		}
-		if err := hidePatterns(allPatterns); err != nil {
-			return nil, err
-		}
-		required := c.Change.listRequiredPatterns(patterns)
-		if isUnlisted || len(required) == 0 { // No pattern is compared with the stored paths.
-			if err := hidePatterns(listOtherNormalForms(patterns)); err != nil {
-				return nil, err
-			}
-		}
-		if isUnlisted {
-			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt\n", id)
-		}
-		if isUnlisted || len(required) == 0 && (len(changed) == 0 || !c.Change.Selection.JSON) {
-			return &api.PublicFiles{VideoID: id, Unreferenced: changed}, nil
-		}
-		files, err := connection.GetPublicFiles(ctx, id)
+		hidden, isUnmatched, err := hideMatchingPatterns(ctx, connection, id, forms)
 		if err != nil {
 			return nil, err
 		}
-		unmatched := listUnmatchedPatterns(slices.Clone(required), slices.Concat(files.Unreferenced, changed))
-		err = resolveUnmatchedPatterns(ctx, connection, id, files, unmatched)
-		if err == nil && len(unmatched) < len(required) { // Another version may have a matched name in another form.
-			err = hidePatterns(listEquivalentPatterns(required, files.Unreferenced))
+		for _, pattern := range patterns {
+			if !slices.ContainsFunc(listForms(pattern), func(form string) bool { return !isUnmatched[form] }) {
+				unmatched = append(unmatched, pattern)
+			} else if c.Change.From == nil {
+				matchedPatterns.Store(pattern, true)
+			}
 		}
-		if err == nil && c.Change.Selection.JSON && len(listOtherNormalForms(required)) > 0 { // Their hide has outdated files.Patterns.
+		if len(unmatched) > 0 && len(c.Change.Selection.IDs) > 0 {
+			return nil, fmt.Errorf("%d patterns match no file of any version: %+.200q; the other patterns have hidden %d files", len(unmatched), unmatched[:min(len(unmatched), maxReportedPatternCount)], len(hidden))
+		}
+		files := &api.PublicFiles{VideoID: id}
+		if len(hidden) > 0 && c.Change.Selection.JSON {
 			if files, err = connection.GetPublicFiles(ctx, id); err != nil {
 				return nil, err
 			}
 		}
-		files.Unreferenced = changed
-		return files, err
+		files.Unreferenced = hidden
+		return files, nil
 	})
-}
-
-// listRequiredPatterns returns the patterns that must match a file: listed paths, and for named
-// videos those outside ASCII, because a stored name may look the same and have other code points.
-func (c *fileChange) listRequiredPatterns(patterns []string) []string {
-	return slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
-		return c.From == nil && (len(c.Selection.IDs) == 0 || utf8.RuneCountInString(pattern) == len(pattern))
-	})
-}
-
-func listUnmatchedPatterns(patterns []string, files []api.UnreferencedFile) []string {
-	return slices.DeleteFunc(removeExactPaths(patterns, files), func(pattern string) bool {
-		return selectsAnyFile(addLiteralPatterns([]string{pattern}), files)
-	})
-}
-
-func removeExactPaths(patterns []string, files []api.UnreferencedFile) []string {
-	isExactPath := map[string]bool{}
-	for _, file := range files {
-		isExactPath[api.EscapePattern(file.Path)] = true
-	}
-	return slices.DeleteFunc(patterns, func(pattern string) bool { return isExactPath[pattern] })
-}
-
-// listEquivalentPatterns is listOtherNormalForms without the exact paths that files has beside the given ones.
-func listEquivalentPatterns(patterns []string, files []api.UnreferencedFile) []string {
-	absent := removeExactPaths(slices.Clone(patterns), files)
-	otherForms := slices.Concat(listOtherNormalForms(absent), removeExactPaths(listOtherNormalForms(patterns), files))
-	slices.Sort(otherForms)
-	return slices.Compact(otherForms)
-}
-
-// patternPart matches a character class, or the text up to the next one.
-var patternPart = regexp.MustCompile(`\[(\\.|[^\]])*\]?|(\\.|[^\[])+`)
-
-func normalizeOutsideClasses(pattern string, form norm.Form) string {
-	return patternPart.ReplaceAllStringFunc(pattern, func(part string) string {
-		if part[0] == '[' {
-			return part
+	for _, pattern := range c.Change.Patterns {
+		if _, isMatched := matchedPatterns.Load(pattern); err == nil && !isMatched {
+			err = fmt.Errorf("--pattern %+q matches no file of the selected videos", pattern)
 		}
-		return form.String(part)
-	})
+	}
+	return err
 }
 
-// nonASCIIClass matches a pattern with a character class that normalization can change: in NFD, [ä] also selects a.
-var nonASCIIClass = regexp.MustCompile(`^(\\.|[^\\])*\[(\\.|[^\]])*[^[:ascii:]]`)
-
-// listOtherNormalForms returns patterns in the Unicode normalization forms that they do not have.
-func listOtherNormalForms(patterns []string) (otherForms []string) {
-	for _, pattern := range patterns {
-		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
-			switch other := form.String(pattern); {
-			case other == pattern:
-			case nonASCIIClass.MatchString(pattern):
-				otherForms = append(otherForms, formatLiteralPattern(other))
-				if other = normalizeOutsideClasses(pattern, form); other != pattern {
-					otherForms = append(otherForms, other)
-				}
-			default:
-				otherForms = append(otherForms, addLiteralPatterns([]string{other})...)
+// hideMatchingPatterns repeats each request without the patterns for which the gateway has refused it.
+func hideMatchingPatterns(ctx context.Context, connection *client.Client, id string, patterns []string) (hidden []api.UnreferencedFile, isUnmatched map[string]bool, _ error) {
+	isUnmatched = map[string]bool{}
+	var isUnlisted, isStoredVersionsOnly bool
+	for batch := range slices.Chunk(patterns, patternBatchSize) {
+		for len(batch) > 0 {
+			result, err := connection.HideFilesWithResult(ctx, id, batch)
+			if err == nil {
+				hidden, isUnlisted, isStoredVersionsOnly = append(hidden, result.Hidden...), isUnlisted || result.Unlisted, isStoredVersionsOnly || result.StoredVersionsOnly
+				break
 			}
+			if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+				for _, pattern := range problem.Unmatched {
+					isUnmatched[pattern] = true
+				}
+			}
+			remaining := slices.DeleteFunc(slices.Clone(batch), func(pattern string) bool { return isUnmatched[pattern] })
+			if len(remaining) == len(batch) {
+				return nil, nil, err
+			}
+			batch = remaining
 		}
 	}
-	return slices.DeleteFunc(otherForms, func(pattern string) bool {
-		_, err := video.ParsePublicFiles([]string{pattern}) // NFD may exceed the length limit.
-		return err != nil
-	})
-}
-
-// resolveUnmatchedPatterns fails unless patterns may name files of another version, as when a hide is repeated.
-// Those files cannot be listed, so it hides them in both Unicode normalization forms.
-// It also fails for a pattern that resembles a file that is still public.
-func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id string, files *api.PublicFiles, patterns []string) error {
-	if len(patterns) == 0 {
-		return nil
-	} else if !files.HasPredecessor {
-		if list, err := connection.ListVersions(ctx, id); err != nil {
-			return err
-		} else if len(list.Versions) < 2 {
-			return fmt.Errorf("%+q matches no unreferenced file; the files that do match are hidden, and 'vodstore files list --public' shows the rest", patterns[0])
-		}
+	if isUnlisted {
+		fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt; repeat the command later to check its patterns\n", id)
 	}
-	for _, pattern := range patterns {
-		fmt.Fprintf(os.Stderr, "warning: %s: %+q matches no unreferenced file of the current version\n", id, pattern)
+	if isStoredVersionsOnly {
+		fmt.Fprintf(os.Stderr, "%s: the files are hidden in the stored versions; a registered node runs v0.7.0, so repeat the command after the upgrade to hide them in later uploads too\n", id)
 	}
-	isPublic := map[string]bool{}
-	for _, file := range files.Unreferenced {
-		isPublic[file.Path] = file.Public
-	}
-	for batch := range slices.Chunk(listOtherNormalForms(patterns), patternBatchSize) {
-		result, err := connection.HideFilesWithResult(ctx, id, batch)
-		if err != nil {
-			return err
-		}
-		for _, file := range result.Hidden {
-			isPublic[file.Path] = false
-		}
-	}
-	maps.DeleteFunc(isPublic, func(_ string, isPublic bool) bool { return !isPublic })
-	return checkMisspellings(patterns, slices.Sorted(maps.Keys(isPublic)))
+	return hidden, isUnmatched, nil
 }
 
 func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error)) error {

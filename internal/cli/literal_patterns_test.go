@@ -87,8 +87,5 @@ func TestPatternSelectsBracketedName(t *testing.T) {
 		require.NoError(t, err)
 		_, err = (&UploadCommand{Public: patterns, ResumableBytes: 1 << 20}).sendSource(t.Context(), connection, display, job, input, client.Precondition{})
 		assert.Equal(t, expected.published, listRequested(err), "upload %s", pattern)
-		options, err := (&ImportCommand{Exclude: patterns}).parseOptions()
-		require.NoError(t, err)
-		assert.Equal(t, expected.hidden, listSelected(options.Excluded), "exclude %s", pattern)
 	}
 }

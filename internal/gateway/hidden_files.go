@@ -1,10 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -16,94 +17,117 @@ import (
 // maxStoredHiddenBytes bounds the list of hidden files in a receipt.
 const maxStoredHiddenBytes = 64 << 10
 
-// maxExclusionMatchCount bounds the product of a version's files and wildcard exclusions to about 1 s of matching.
-const maxExclusionMatchCount = 1_000_000
-
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var body api.PublicPatterns
-	selected, err := readPatterns(writer, request, &body, &body.Patterns, video.ParsePublicFiles)
-	if err != nil {
+	if _, err := readPatterns(writer, request, &body, &body.Patterns, video.ParsePublicFiles); err != nil {
 		return err
 	} else if err := video.CheckNewPatterns(body.Patterns, nil); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	ctx, patterns := request.Context(), body.Patterns
+	ctx := request.Context()
 	lister, err := g.newFileLister(ctx, optionalListingTimeout)
 	if err != nil {
 		return err
 	}
-	result, unlisted := api.HiddenFiles{}, api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true}
-	err = g.catalog.HideFiles(ctx, id, precondition, patterns, func(ctx context.Context, versions []catalog.VersionPatterns) (err error) {
-		result, err = hideInVersions(ctx, lister, versions, patterns, selected)
-		if encoded, _ := json.Marshal(result); len(encoded) <= maxStoredHiddenBytes {
-			setStoredBody(ctx, result)
-		} else {
-			setStoredBody(ctx, unlisted)
+	var result api.HiddenFiles
+	err = g.catalog.EditFiles(ctx, id, precondition, func(ctx context.Context, edit *catalog.FileEdit) (err error) {
+		result, err = (&fileEditor{lister, edit}).hideCheckedPatterns(ctx, body.Patterns)
+		stored := result
+		if encoded, _ := json.Marshal(result); len(encoded) > maxStoredHiddenBytes {
+			stored.Hidden, stored.Unlisted = []api.UnreferencedFile{}, true
 		}
+		setStoredBody(ctx, stored)
 		return err
 	})
 	if errors.Is(err, catalog.ErrRebuilding) && precondition == (video.Precondition{}) {
-		setStoredBody(ctx, unlisted)
-		result, err = unlisted, g.catalog.HideDuringRebuild(ctx, id, patterns)
+		result = api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true}
+		setStoredBody(ctx, result)
+		err = g.catalog.HideDuringRebuild(ctx, id, body.Patterns)
 	}
 	if err != nil {
-		return err
+		return describeEditError(err)
 	}
 	return writeJSON(writer, http.StatusOK, result)
 }
 
-// exceedsMatchLimit reports whether a takedown must not match the files against the exclusions of stored patterns.
-func (f *packageFiles) exceedsMatchLimit(stored []string) bool {
-	count := video.CountWildcardExclusions(stored)
-	return count > video.MaxWildcardPatternCount && len(f.unreferenced)+len(f.referenced) > maxExclusionMatchCount/count
-}
-
-// listFilesForTakedown is listFiles, but fails if exceedsMatchLimit is true for version.
-// Matching every file can then take minutes, and a takedown also works without the files.
-func (l *fileLister) listFilesForTakedown(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
-	files, err := l.readVersionFiles(ctx, version)
-	if err != nil {
-		return nil, err
-	} else if l.canExclude && files.exceedsMatchLimit(version.Patterns) {
-		return nil, fmt.Errorf("version %s has over %d pairs of a file and a wildcard exclusion", version.Record.Version, maxExclusionMatchCount)
+func describeEditError(err error) error {
+	if errors.Is(err, video.ErrDenyListFull) || errors.Is(err, catalog.ErrEditTooLarge) {
+		return api.NewProblem(http.StatusConflict, "%s", err)
 	}
-	return files, files.applyPatterns(version.Patterns)
+	return err
 }
 
-// hideInVersions replaces the patterns of versions so that they omit the files of patterns, which selected has parsed.
-func hideInVersions(ctx context.Context, lister *fileLister, versions []catalog.VersionPatterns, patterns []string, selected *video.PublicFiles) (api.HiddenFiles, error) {
-	result, isListed := api.HiddenFiles{Hidden: []api.UnreferencedFile{}}, map[string]bool{}
+// fileEditor is one pass of an edit of a video's public files.
+type fileEditor struct {
+	*fileLister
+	*catalog.FileEdit
+}
+
+// hideCheckedPatterns refuses patterns unless each matches a file of a version or was hidden before. It cannot if a version is unreadable.
+func (e *fileEditor) hideCheckedPatterns(ctx context.Context, patterns []string) (api.HiddenFiles, error) {
+	result := api.HiddenFiles{Hidden: []api.UnreferencedFile{}, StoredVersionsOnly: !e.CanExtendDenyList}
+	matcher := video.NewPatternMatcher(patterns)
+	isUnmatched, isListed, isUnreadable := map[string]bool{}, map[string]bool{}, false
+	for _, pattern := range patterns {
+		if !e.DenyList.HasVerifiedEntry(pattern) {
+			isUnmatched[pattern] = true
+		}
+	}
+	for index := range e.Versions {
+		version := &e.Versions[index]
+		if len(version.Patterns) == 0 && len(isUnmatched) == 0 {
+			continue
+		}
+		files, err := e.listFiles(ctx, version, &e.DenyList)
+		if err != nil {
+			isUnreadable, result.Unlisted = true, result.Unlisted || len(version.Patterns) > 0
+			continue
+		}
+		for _, file := range files.listAll() {
+			for patternIndex := range matcher.FindEntries(file.Path) {
+				if delete(isUnmatched, patterns[patternIndex]); file.Public && !isListed[file.Path] {
+					result.Hidden, isListed[file.Path] = append(result.Hidden, api.UnreferencedFile{Path: file.Path, Size: file.Size}), true
+				}
+			}
+		}
+	}
+	unmatched := slices.Sorted(maps.Keys(isUnmatched))
+	if len(unmatched) > 0 && !isUnreadable {
+		problem := api.NewProblem(http.StatusUnprocessableEntity, "nothing was hidden: %d of %d patterns, such as %+.200q, match no file besides playlists and segments in any version of video %q",
+			len(unmatched), len(patterns), unmatched[0], e.Versions[0].Record.ID)
+		problem.Unmatched = unmatched
+		return result, problem
+	}
+	result.Unlisted = result.Unlisted || len(unmatched) > 0
+	if !e.CanExtendDenyList {
+		e.DenyList.IsIncomplete = true
+		e.excludeFiles(ctx, e.Versions, matcher, patterns)
+		return result, nil
+	}
+	e.checkInheritedPatterns(ctx)
+	verified := slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return isUnmatched[pattern] })
+	return result, cmp.Or(e.DenyList.Hide(verified, false), e.DenyList.Hide(unmatched, true))
+}
+
+// checkInheritedPatterns marks a new list as incomplete if a track edit may have copied patterns that recorded a hide.
+func (e *fileEditor) checkInheritedPatterns(ctx context.Context) {
+	if current := &e.Versions[0]; e.DenyList.Sequence == 0 && hasPredecessor(current.Record) {
+		files, err := e.readVersionFiles(ctx, current)
+		e.DenyList.IsIncomplete = e.DenyList.IsIncomplete || err != nil || files.isTitle
+	}
+}
+
+// excludeFiles removes the files of matcher from the patterns of versions. An unreadable version excludes patterns, which must cover them.
+func (e *fileEditor) excludeFiles(ctx context.Context, versions []catalog.VersionPatterns, matcher *video.DenyMatcher, patterns []string) {
 	for index := range versions {
 		version := &versions[index]
-		hasPatterns := len(version.Patterns) > 0
-		if index > 0 && !hasPatterns {
-			version.IsExplicit = true
+		if version.IsExplicit = !e.CanExtendDenyList; len(version.Patterns) == 0 {
 			continue
 		}
-		files, err := lister.listFilesForTakedown(ctx, version)
-		if err != nil {
-			if hasPatterns && !lister.canExclude {
-				return result, err
-			}
-			version.Patterns, version.IsExplicit = video.ExcludePatterns(version.Patterns, patterns), true
-			result.Unlisted = result.Unlisted || hasPatterns
-			continue
-		}
-		version.IsExplicit = slices.ContainsFunc(files.unreferenced, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) })
-		previous := files.listPublic()
-		if files.hideFiles(selected.Contains) == 0 {
-			continue
-		}
-		version.Patterns, _ = lister.encodePublicFiles(files) // Inexact patterns hide more files, which the result lists.
-		remaining, err := video.ParseStoredPublicFiles(version.Patterns)
-		if err != nil {
-			return result, err
-		}
-		for _, file := range previous {
-			if file.Public = false; !isListed[file.Path] && (selected.Contains(file.Path) || !remaining.Contains(file.Path)) {
-				result.Hidden, isListed[file.Path] = append(result.Hidden, file), true
-			}
+		if files, err := e.listFiles(ctx, version, &video.DenyList{}); err != nil {
+			version.Patterns = video.ExcludePatterns(version.Patterns, video.AddNormalForms(patterns))
+		} else if files.hideFiles(matcher.Hides) > 0 {
+			version.Patterns, _ = files.encodePatterns() // Inexact patterns hide more files.
 		}
 	}
-	return result, nil
 }

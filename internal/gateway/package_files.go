@@ -13,7 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -85,14 +84,44 @@ func (g *gateway) readFilesFromPlacement(ctx context.Context, placement *video.P
 	return files, nil
 }
 
-// applyPatterns sets Public of each file from stored patterns.
-func (f *packageFiles) applyPatterns(patterns []string) error {
+// applyPatterns sets Public and Denied of each file.
+func (f *packageFiles) applyPatterns(patterns []string, denyList *video.DenyList) error {
 	public, err := video.ParseStoredPublicFiles(patterns)
-	if err == nil {
-		f.hideFiles(func(string) bool { return true })
-		f.publishFiles(public)
+	if err != nil {
+		return err
 	}
-	return err
+	denied := denyList.NewMatcher()
+	markFiles := func(files []api.UnreferencedFile, isSelected func(string) bool) {
+		for index := range files {
+			file := &files[index]
+			file.Denied = denied.Hides(file.Path)
+			file.Public = !file.Denied && isSelected(file.Path)
+		}
+	}
+	markFiles(f.unreferenced, public.Contains)
+	markFiles(f.referenced, public.HasLiteral)
+	return nil
+}
+
+// listPatterns returns patterns, which applyPatterns has applied, in a form that a client can send back to keep the public files.
+func (f *packageFiles) listPatterns(patterns []string) []string {
+	selected, err := video.ParseStoredPublicFiles(patterns)
+	if err != nil || video.HasExclusions(patterns) || video.HasDigests(patterns) || // The API has no syntax for these.
+		slices.ContainsFunc(f.listSelected(selected), func(file api.UnreferencedFile) bool { return file.Denied }) {
+		return f.buildPatterns()
+	}
+	return append([]string{}, patterns...)
+}
+
+func (f *packageFiles) listAll() []api.UnreferencedFile {
+	return slices.Concat(f.unreferenced, f.referenced)
+}
+
+// listSelected returns the files that a publish of selected applies to.
+func (f *packageFiles) listSelected(selected *video.PublicFiles) []api.UnreferencedFile {
+	return slices.Concat(
+		slices.DeleteFunc(slices.Clone(f.unreferenced), func(file api.UnreferencedFile) bool { return !selected.Contains(file.Path) }),
+		slices.DeleteFunc(slices.Clone(f.referenced), func(file api.UnreferencedFile) bool { return !selected.HasLiteral(file.Path) }))
 }
 
 func (f *packageFiles) publishFiles(selected *video.PublicFiles) (changedCount int) {
@@ -114,7 +143,7 @@ func setPublic(files []api.UnreferencedFile, isSelected func(filePath string) bo
 }
 
 func (f *packageFiles) listPublic() []api.UnreferencedFile {
-	return slices.DeleteFunc(slices.Concat(f.unreferenced, f.referenced), func(file api.UnreferencedFile) bool { return !file.Public })
+	return slices.DeleteFunc(f.listAll(), func(file api.UnreferencedFile) bool { return !file.Public })
 }
 
 // buildPatterns selects exactly the public files, without exclusions. The result may exceed the limits of a list.
@@ -137,10 +166,10 @@ func (f *packageFiles) buildReferencedPatterns() (patterns []string) {
 
 // buildStoredPatterns names the public files or, if they are too many, the hidden ones. If those are too many as well,
 // it selects only some public files, and isExact is false.
-func (f *packageFiles) buildStoredPatterns(canExclude bool) (patterns []string, isExact bool) {
+func (f *packageFiles) buildStoredPatterns() (patterns []string, isExact bool) {
 	exact := f.buildPatterns()
-	if patterns = video.TruncatePatterns(exact); len(patterns) == len(exact) || !canExclude {
-		return patterns, len(patterns) == len(exact)
+	if patterns = video.TruncatePatterns(exact); len(patterns) == len(exact) {
+		return patterns, true
 	}
 	inverted := slices.Clone(f.unreferenced)
 	for index := range inverted {
@@ -152,47 +181,36 @@ func (f *packageFiles) buildStoredPatterns(canExclude bool) (patterns []string, 
 	return patterns, false
 }
 
-// fileLister reads the files of each version once, however often an edit of patterns starts again.
-type fileLister struct {
-	*gateway
-	// canExclude means that all nodes read video.ExcludePatterns.
-	canExclude bool
-	// canStoreDigests means that all nodes read video.BuildDigestPatterns.
-	canStoreDigests bool
-	deadline        time.Time
-	filesByVersion  map[video.Version]*packageFiles
-}
-
-func (g *gateway) newFileLister(ctx context.Context, timeout time.Duration) (*fileLister, error) {
-	if err := g.waitForRegistry(ctx); err != nil {
-		return nil, err
-	}
-	formatLevel := cluster.GetLowestFormatLevel(g.registry.Load().nodes)
-	return &fileLister{
-		gateway: g, deadline: time.Now().Add(timeout), filesByVersion: map[video.Version]*packageFiles{},
-		canExclude: formatLevel >= cluster.ExclusionFormatLevel, canStoreDigests: formatLevel >= cluster.PathDigestFormatLevel,
-	}, nil
-}
-
-// encodePublicFiles is buildStoredPatterns, with the digests of the public paths if no list is exact.
-func (l *fileLister) encodePublicFiles(files *packageFiles) (patterns []string, isExact bool) {
-	if patterns, isExact = files.buildStoredPatterns(l.canExclude); isExact || !l.canStoreDigests {
-		return patterns, isExact
+// encodePatterns is buildStoredPatterns, with the digests of the public paths if no list is exact.
+func (f *packageFiles) encodePatterns() (patterns []string, isExact bool) {
+	if patterns, isExact = f.buildStoredPatterns(); isExact {
+		return patterns, true
 	}
 	pathsByPublic := map[bool][]string{}
-	for _, file := range slices.Concat(files.unreferenced, files.referenced) {
+	for _, file := range f.listAll() {
 		pathsByPublic[file.Public] = append(pathsByPublic[file.Public], file.Path)
 	}
 	return video.BuildDigestPatterns(pathsByPublic[true], pathsByPublic[false])
 }
 
-// listFiles returns no files for a version that has been removed.
-func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
+// fileLister reads the files of each version once, however often an edit of patterns starts again.
+type fileLister struct {
+	*gateway
+	deadline       time.Time
+	filesByVersion map[video.Version]*packageFiles
+}
+
+func (g *gateway) newFileLister(ctx context.Context, timeout time.Duration) (*fileLister, error) {
+	return &fileLister{gateway: g, deadline: time.Now().Add(timeout), filesByVersion: map[video.Version]*packageFiles{}}, g.waitForRegistry(ctx)
+}
+
+// listFiles marks the files that the version's patterns publish and denyList does not hide. It returns none for a removed version.
+func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatterns, denyList *video.DenyList) (*packageFiles, error) {
 	files, err := l.readVersionFiles(ctx, version)
 	if err != nil {
 		return nil, err
 	}
-	return files, files.applyPatterns(version.Patterns)
+	return files, files.applyPatterns(version.Patterns, denyList)
 }
 
 // readVersionFiles is listFiles, but does not set Public of the files.

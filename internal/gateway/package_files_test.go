@@ -44,7 +44,7 @@ func TestStoredPatternsOfALargePackage(t *testing.T) {
 		for index := range 100_000 {
 			files.unreferenced = append(files.unreferenced, api.UnreferencedFile{Path: fmt.Sprintf("thumbnails/320x180/thumb-%06d.jpg", index), Public: !isHidden(index)})
 		}
-		patterns, isExact := files.buildStoredPatterns(true)
+		patterns, isExact := files.buildStoredPatterns()
 		require.Equal(t, name != "alternating", isExact, name)
 		public, err := video.ParseStoredPublicFiles(patterns)
 		require.NoError(t, err)

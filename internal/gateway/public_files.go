@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,23 +23,26 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 	}
 	files, err := g.readPackageFiles(request.Context(), placement)
 	if err == nil {
-		err = files.applyPatterns(stored.Patterns)
+		err = files.applyPatterns(stored.Patterns, stored.GetDenyList())
 	}
 	if err != nil {
 		return err
 	}
 	list := api.PublicFiles{
 		VideoID: id, Version: placement.GetPublicVersion().String(), Revision: formatPatternRevision(stored),
-		Patterns: append([]string{}, stored.Patterns...), Unreferenced: files.unreferenced,
+		Patterns: files.listPatterns(stored.Patterns), Unreferenced: files.unreferenced,
 		// Neither v0.6.0 nor a marker distinguishes a track edit from the upload of a title over another version.
-		MayBeInherited: files.isTitle && !placement.CreatedAt.Equal(placement.FirstCreatedAt),
-		HasPredecessor: !placement.CreatedAt.Equal(placement.FirstCreatedAt),
+		MayBeInherited: files.isTitle && hasPredecessor(&placement.Record),
 	}
-	if video.HasExclusions(stored.Patterns) || video.HasDigests(stored.Patterns) { // The API has no syntax for these.
-		list.Patterns = files.buildPatterns()
+	denyList := stored.GetDenyList()
+	list.HidesAreListed = denyList.Sequence > 0 && (!denyList.IsIncomplete || !stored.IsEdited() && !list.MayBeInherited)
+	for _, entry := range denyList.Entries {
+		list.HiddenPatterns = append(list.HiddenPatterns, entry.Pattern)
 	}
 	return writeJSON(writer, http.StatusOK, list)
 }
+
+func hasPredecessor(record *video.Record) bool { return !record.CreatedAt.Equal(record.FirstCreatedAt) }
 
 func formatPatternRevision(version *catalog.VersionPatterns) string {
 	return strconv.FormatInt(version.GetRevision(), 10)
@@ -65,6 +69,9 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
+	if update.KeepHidden && !update.Additive {
+		return api.NewProblem(http.StatusBadRequest, "keep_hidden requires additive")
+	}
 	timeout := optionalListingTimeout
 	_, sizeErr := video.ParsePublicFiles(update.Patterns)
 	if update.Additive || sizeErr != nil {
@@ -74,75 +81,131 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	editVersions := func(ctx context.Context, versions []catalog.VersionPatterns) error {
-		if revision := formatPatternRevision(&versions[0]); update.IfRevision != "" && update.IfRevision != revision {
-			return fmt.Errorf("%w: if_revision is %.40q, but the public files of video %q have revision %q", video.ErrPreconditionFailed, update.IfRevision, id, revision)
-		} else if err := video.CheckNewPatterns(update.Patterns, versions[0].Patterns); err != nil {
-			return api.NewProblem(http.StatusBadRequest, "%s", err)
-		} else if update.Additive {
-			return addPublicFiles(ctx, lister, &versions[0], selected)
-		}
-		err := withdrawFromRetained(ctx, lister, versions, selected)
-		versions[0].Patterns, versions[0].IsExplicit = update.Patterns, true
-		if err == nil && sizeErr != nil { // The list is stored as the files that it selects.
-			versions[0].Patterns = []string{}
-			return addPublicFiles(ctx, lister, &versions[0], selected)
-		}
-		return err
-	}
-	if update.Additive {
-		err = g.catalog.EditPublicPatterns(request.Context(), id, precondition, editVersions)
-	} else {
-		err = g.catalog.RestrictFiles(request.Context(), id, precondition, update.Patterns, editVersions)
-	}
+	err = g.catalog.EditFiles(request.Context(), id, precondition, func(ctx context.Context, edit *catalog.FileEdit) error {
+		return (&fileEditor{lister, edit}).applyUpdate(ctx, &update, selected, sizeErr != nil)
+	})
 	if err != nil {
-		return err
+		return describeEditError(err)
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }
 
-func addPublicFiles(ctx context.Context, lister *fileLister, version *catalog.VersionPatterns, selected *video.PublicFiles) error {
-	files, err := lister.listFiles(ctx, version)
-	if err != nil || files.publishFiles(selected) == 0 {
+// applyUpdate takes the parsed update.Patterns. isLong means that they exceed the limits of a stored list.
+func (e *fileEditor) applyUpdate(ctx context.Context, update *api.PublicFilesUpdate, selected *video.PublicFiles, isLong bool) error {
+	current := &e.Versions[0]
+	if revision := formatPatternRevision(current); update.IfRevision != "" && update.IfRevision != revision {
+		return fmt.Errorf("%w: if_revision is %.40q, but the public files of video %q have revision %q", video.ErrPreconditionFailed, update.IfRevision, current.Record.ID, revision)
+	} else if err := video.CheckNewPatterns(update.Patterns, current.Patterns); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	if e.checkInheritedPatterns(ctx); update.Additive {
+		return e.publishFiles(ctx, update, selected)
+	} else if err := e.withdrawOtherFiles(ctx, selected); err != nil {
+		return err
+	} else if isLong { // The list is stored as the files that it selects.
+		current.Patterns = []string{}
+		return e.publishFiles(ctx, update, selected)
+	}
+	current.Patterns = update.Patterns
+	return e.endHides(ctx, update, selected)
+}
+
+// publishFiles adds the files of selected to the public files of the current version.
+func (e *fileEditor) publishFiles(ctx context.Context, update *api.PublicFilesUpdate, selected *video.PublicFiles) error {
+	current, previous := &e.Versions[0], e.DenyList
+	if !update.KeepHidden {
+		if err := e.endHides(ctx, update, selected); err != nil {
+			return err
+		}
+	}
+	// The patterns then omit the files that were hidden and are not selected, which a removed entry may have covered too.
+	files, err := e.listFiles(ctx, current, &previous)
+	if err != nil || files.publishFiles(selected) == 0 && e.DenyList.HasSameContent(&previous) {
 		return err
 	}
 	var isExact bool
-	if version.Patterns, isExact = lister.encodePublicFiles(files); !isExact {
-		return api.NewProblem(http.StatusBadRequest, "the paths of the public files of video %q would exceed the limits of a list: publish whole directories", version.Record.ID)
+	if current.Patterns, isExact = files.encodePatterns(); !isExact {
+		return api.NewProblem(http.StatusBadRequest, "the paths of the public files of video %q would exceed the limits of a list: publish whole directories", current.Record.ID)
 	}
 	return nil
 }
 
-// withdrawFromRetained hides in the retained versions what public, the next list of the current version, omits.
-// A file that the current version neither has nor selected stays public, unless public is empty.
-func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []catalog.VersionPatterns, public *video.PublicFiles) error {
-	previous, err := video.ParseStoredPublicFiles(versions[0].Patterns)
-	if err != nil || len(versions) == 1 {
+// endHides takes the current version's files of selected off the deny list. They stay hidden in the retained versions.
+func (e *fileEditor) endHides(ctx context.Context, update *api.PublicFilesUpdate, selected *video.PublicFiles) error {
+	if len(e.DenyList.Entries) == 0 || len(update.Patterns) == 0 {
+		return nil
+	}
+	files, err := e.readVersionFiles(ctx, &e.Versions[0])
+	if err != nil {
 		return err
 	}
-	current, err := lister.listFilesForTakedown(ctx, &versions[0])
-	coversAllPaths, isCurrent := err != nil || public.CountPatterns() == 0, map[string]bool{}
-	if !coversAllPaths {
-		for _, file := range slices.Concat(current.unreferenced, current.referenced) {
+	var filePaths []string
+	for _, file := range files.listSelected(selected) {
+		filePaths = append(filePaths, file.Path)
+	}
+	previous := e.DenyList.NewMatcher()
+	changed, err := e.DenyList.Publish(update.Patterns, filePaths, update.Additive)
+	if len(changed) > 0 {
+		e.excludeFiles(ctx, e.Versions[1:], previous, changed)
+	}
+	return err
+}
+
+// withdrawOtherFiles hides the public files that public, the next list of the current version, omits.
+// A file that the current version neither has nor selected stays public in the retained versions, unless public is empty.
+func (e *fileEditor) withdrawOtherFiles(ctx context.Context, public *video.PublicFiles) error {
+	patterns, isCurrent := e.Versions[0].Patterns, map[string]bool{}
+	current, currentErr := e.listFiles(ctx, &e.Versions[0], &e.DenyList)
+	if currentErr == nil {
+		patterns = current.listPatterns(patterns)
+		for _, file := range current.listAll() {
 			isCurrent[file.Path] = true
 		}
 	}
+	previous, err := video.ParseStoredPublicFiles(patterns)
+	if err != nil {
+		return err
+	}
+	coversAllPaths, usesDenyList := currentErr != nil || public.CountPatterns() == 0, e.CanExtendDenyList && currentErr == nil
+	isWithdrawn := map[string]bool{}
 	withdrawFiles := func(files []api.UnreferencedFile, isListed func(filePath string) bool) (changedCount int) {
 		return setPublic(files, func(filePath string) bool {
-			return (coversAllPaths || isCurrent[filePath] || previous.Contains(filePath)) && !isListed(filePath)
+			isOmitted := (coversAllPaths || isCurrent[filePath] || previous.Contains(filePath)) && !isListed(filePath)
+			isWithdrawn[filePath] = isWithdrawn[filePath] || isOmitted
+			return isOmitted
 		}, false)
 	}
-	for index := 1; index < len(versions); index++ {
-		version := &versions[index]
-		if version.IsExplicit = true; len(version.Patterns) == 0 {
+	for index := range e.Versions {
+		version := &e.Versions[index]
+		if version.IsExplicit = !usesDenyList; len(version.Patterns) == 0 {
 			continue
 		}
-		if files, err := lister.listFilesForTakedown(ctx, version); err != nil || !coversAllPaths && files.exceedsMatchLimit(versions[0].Patterns) {
+		if files, err := e.listFiles(ctx, version, &e.DenyList); err != nil {
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
-		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 {
-			version.Patterns, _ = lister.encodePublicFiles(files) // Inexact patterns hide more files.
+		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 && !usesDenyList {
+			version.Patterns, _ = files.encodePatterns() // Inexact patterns hide more files.
 		}
 	}
-	return nil
+	if !usesDenyList {
+		e.DenyList.IsIncomplete = true
+		return nil
+	}
+	return e.hidePaths(isWithdrawn)
+}
+
+// hidePaths adds the selected paths to the deny list, or their directories and common prefixes if they are too many.
+// isSelected also has the paths that stay public.
+func (e *fileEditor) hidePaths(isSelected map[string]bool) error {
+	var patterns []string
+	selection := packageFiles{unreferenced: []api.UnreferencedFile{{}}} // The empty path is not selected, so neither is *.
+	for _, filePath := range slices.Sorted(maps.Keys(isSelected)) {
+		if selection.unreferenced = append(selection.unreferenced, api.UnreferencedFile{Path: filePath, Public: isSelected[filePath]}); isSelected[filePath] {
+			patterns = append(patterns, api.EscapePattern(filePath))
+		}
+	}
+	if e.DenyList.Hide(patterns, false) == nil {
+		return nil
+	}
+	return e.DenyList.Hide(selection.buildPatterns(), false)
 }

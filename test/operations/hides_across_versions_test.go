@@ -63,11 +63,8 @@ func (f *fixture) testImportOfChangedSourceKeepsHide(t *testing.T) {
 	bucket.runImport(0, "1 replaced", "--replace", "--public=*.jpg")
 	f.requireSuccess(t, "files", "hide", "changed-show", "--pattern=a.jpg")
 	bucket.putObject("library/show/ep1.ts", []byte("third"))
-	bucket.runImport(0, "1 omitted", "--replace", "--public=*.jpg")
-	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "changed-show"))
-
-	require.Equal(t, http.StatusNoContent, sendRequest(t, http.MethodDelete, bucket.endpoint+"/media/library/show/a.jpg", nil, nil).status)
 	bucket.runImport(0, "1 replaced", "--replace", "--public=*.jpg")
+	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "changed-show"))
 }
 
 func (f *fixture) testLongListingCanBeSaved(t *testing.T) {

@@ -34,6 +34,9 @@ func TestHides(t *testing.T) {
 	t.Run("SkipAfterRollback", f.testSkippedUploadKeepsHideAfterRollback)
 	t.Run("KeyAfterRollback", f.testRollbackKeepsWithdrawalOfKey)
 	t.Run("ChangedSource", f.testImportOfChangedSourceKeepsHide)
+	t.Run("UnmatchedPath", f.testHideOfUnmatchedPathFails)
+	t.Run("LaterUpload", f.testHideOutlastsUploadsAndDeletes)
+	t.Run("RestoredFile", f.testImportKeepsHideOfRestoredFile)
 	t.Run("LongListing", f.testLongListingCanBeSaved)
 	t.Run("UnreadableVersion", f.testHideInUnreadableVersion) // It restarts storage nodes.
 }
@@ -101,7 +104,7 @@ func (f *fixture) testSkippedUploadKeepsHide(t *testing.T) {
 	f.requireSuccess(t, "upload", "never-public", directory)
 	f.requireSuccess(t, "files", "hide", "never-public", "--pattern=a.jpg")
 	f.requireSuccess(t, "upload", "never-public", directory, "--public=*")
-	require.Empty(t, f.listPublicPaths(t, "never-public"))
+	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "never-public"))
 }
 
 func (f *fixture) testTrackEditKeepsRevision(t *testing.T) {
@@ -133,6 +136,9 @@ func (f *fixture) testReferencedKeyHasNoLink(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, getLinkStatus())
 
 	entityTag := `"` + f.putEncryptedPackage(t, "encrypted?public=content.key&public=*", "a.jpg").Version + `"`
+	f.requireSuccess(t, "files", "publish", "encrypted", "--pattern=*")
+	require.Equal(t, http.StatusNotFound, getLinkStatus(), "only its exact path ends the hide of a key")
+	require.NoError(t, f.client.SetPublicFiles(t.Context(), "encrypted", []string{"content.key", "*"}, client.Precondition{}))
 	linkPaths := map[string]string{}
 	for _, name := range []string{"content.key", "a.jpg"} {
 		link, err := f.client.GetLink(t.Context(), "encrypted", client.LinkOptions{Type: api.LinkFile, File: name})

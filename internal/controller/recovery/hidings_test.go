@@ -1,11 +1,16 @@
 package recovery
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // A node that was down when the hiding was applied keeps its pending marker, and may outlast all other witnesses.
@@ -17,7 +22,10 @@ func TestAppliedHidingIsRepublishedAfterEveryRebuild(t *testing.T) {
 		f.replaceCatalog(nil)
 		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}))
 		require.Nil(f, f.runRebuilder())
-		f.setPatterns(record, "poster.jpg")
+		f.editDenyList(func(list *video.DenyList) error {
+			_, err := list.Publish([]string{"poster.jpg"}, nil, true)
+			return err
+		})
 		for range 2 {
 			var states []bool
 			err := f.catalog.ScanWitnessMarkers(f.Context(), f.catalog.GetShardIndex("pilot"), func(string) bool { return true }, func(_ string, markers []video.Marker) {
@@ -30,7 +38,48 @@ func TestAppliedHidingIsRepublishedAfterEveryRebuild(t *testing.T) {
 			require.NoError(f, err)
 			require.Equal(f, []bool{true}, states)
 			f.recoverCatalog(nil)
-			require.Equal(f, []string{"poster.jpg"}, f.getPatterns(record))
+			require.Equal(f, []string{"poster.jpg"}, f.listServedPaths(record, "poster.jpg"))
 		}
 	})
+}
+
+func (f *fixture) editDenyList(edit func(*video.DenyList) error) {
+	require.NoError(f, f.catalog.EditFiles(f.Context(), "pilot", video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error { return edit(&files.DenyList) }))
+}
+
+func (f *fixture) listServedPaths(record *video.Record, paths ...string) []string {
+	files, err := f.catalog.GetServedFiles(f.Context(), record.Reference())
+	require.NoError(f, err)
+	return slices.DeleteFunc(paths, func(filePath string) bool { return !files.Contains(filePath) })
+}
+
+func TestDenyListSurvivesRebuilds(t *testing.T) {
+	t.Parallel()
+	for _, usesBackup := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			f.publishMarkers()
+			f.uploadVideo("pilot", 1, 0)
+			f.editDenyList(func(list *video.DenyList) error { return list.Hide([]string{"early.jpg", "published.jpg"}, false) })
+			var backup []byte
+			if usesBackup {
+				backup = f.writeBackup()
+			}
+			f.editDenyList(func(list *video.DenyList) error {
+				_, err := list.Publish([]string{"published.jpg"}, nil, true)
+				return errors.Join(err, list.Hide([]string{"late.jpg"}, false))
+			})
+			f.deleteVideo("pilot")
+			f.replaceCatalog(backup)
+			for index := range 120 {
+				require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{fmt.Sprintf("caf\u00e9-%d.*", index)}))
+			}
+			f.recoverCatalog(backup) // The catalog is lost again before the first rebuild has ended.
+			record := f.uploadVideo("pilot", 1, 0)
+			f.setPatterns(record, "*")
+			for range 2 {
+				require.Equal(f, []string{"published.jpg", "other.jpg"}, f.listServedPaths(record, "early.jpg", "published.jpg", "late.jpg", "cafe\u0301-119.jpg", "other.jpg"))
+				f.recoverCatalog(backup)
+			}
+		})
+	}
 }

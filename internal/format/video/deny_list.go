@@ -83,48 +83,46 @@ func (l *DenyList) setEntries(entries []DenyEntry) error {
 	return nil
 }
 
-// Hide adds valid patterns, which replace the entries that they cover. It may return ErrDenyListFull.
+// Hide adds valid patterns. If the list is full, it keeps only the entries that no other covers, or returns ErrDenyListFull.
 func (l *DenyList) Hide(patterns []string, isUnverified bool) error {
 	patterns = normalizePatterns(patterns)
-	added, existing, verified := newPatternSet(patterns), l.newCoveringSet(true), l.newCoveringSet(false)
-	if !isUnverified {
-		existing = verified
+	if l.setEntries(addEntries(l.Entries, patterns, isUnverified)) == nil {
+		return nil
 	}
-	var entries []DenyEntry
+	var unconditional []string
+	for _, entry := range l.Entries {
+		if len(entry.Exceptions) == 0 {
+			unconditional = append(unconditional, entry.Pattern)
+		}
+	}
+	patterns = slices.DeleteFunc(patterns, newPatternSet(unconditional).coversPattern)
+	added := newPatternSet(patterns)
+	remaining := slices.DeleteFunc(slices.Clone(l.Entries), func(entry DenyEntry) bool { return added.coversPattern(entry.Pattern) })
+	return l.setEntries(addEntries(remaining, patterns, isUnverified))
+}
+
+// addEntries takes normalized patterns. An existing entry of one loses its exceptions.
+func addEntries(entries []DenyEntry, patterns []string, isUnverified bool) []DenyEntry {
+	result := slices.Clone(entries)
 	for _, pattern := range patterns {
-		if !existing.coversPattern(pattern) {
-			entries = append(entries, DenyEntry{Pattern: pattern, IsUnverified: isUnverified})
+		if index, found := findEntry(entries, pattern); found {
+			result[index] = DenyEntry{Pattern: pattern, IsUnverified: isUnverified && entries[index].IsUnverified}
+		} else {
+			result = append(result, DenyEntry{Pattern: pattern, IsUnverified: isUnverified})
 		}
 	}
-	for _, entry := range l.Entries {
-		_, isAdded := slices.BinarySearch(patterns, entry.Pattern)
-		if !added.coversPattern(entry.Pattern) || isAdded && len(entry.Exceptions) == 0 && existing.coversPattern(entry.Pattern) {
-			entries = append(entries, entry)
-		}
-	}
-	slices.SortFunc(entries, func(x, y DenyEntry) int { return strings.Compare(x.Pattern, y.Pattern) })
-	return l.setEntries(entries)
+	slices.SortFunc(result, func(x, y DenyEntry) int { return strings.Compare(x.Pattern, y.Pattern) })
+	return result
 }
 
-// newCoveringSet returns the patterns of the entries without exceptions.
-func (l *DenyList) newCoveringSet(includesUnverified bool) *PublicFiles {
-	var patterns []string
-	for _, entry := range l.Entries {
-		if len(entry.Exceptions) == 0 && (includesUnverified || !entry.IsUnverified) {
-			patterns = append(patterns, entry.Pattern)
-		}
-	}
-	return newPatternSet(patterns)
+func findEntry(entries []DenyEntry, pattern string) (index int, found bool) {
+	return slices.BinarySearchFunc(entries, pattern, func(entry DenyEntry, target string) int { return strings.Compare(entry.Pattern, target) })
 }
 
-// ListUnknownPatterns returns those of patterns that no earlier hide has verified or covers.
-func (l *DenyList) ListUnknownPatterns(patterns []string) []string {
-	verified := l.newCoveringSet(false)
-	return slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
-		pattern = normalizePattern(pattern)
-		index, found := slices.BinarySearchFunc(l.Entries, pattern, func(entry DenyEntry, target string) int { return strings.Compare(entry.Pattern, target) })
-		return found && !l.Entries[index].IsUnverified || verified.coversPattern(pattern)
-	})
+// HasVerifiedEntry reports whether pattern has matched a file when it was hidden.
+func (l *DenyList) HasVerifiedEntry(pattern string) bool {
+	index, found := findEntry(l.Entries, NormalizePattern(pattern))
+	return found && !l.Entries[index].IsUnverified
 }
 
 // Publish ends the hides of filePaths, which the valid patterns select. An entry that hides one of them is removed if
@@ -159,7 +157,8 @@ func (l *DenyList) Publish(patterns, filePaths []string, removesNamedEntries boo
 
 var escapeLiteral = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`).Replace
 
-func normalizePattern(pattern string) string {
+// NormalizePattern returns the form in which a DenyList stores pattern.
+func NormalizePattern(pattern string) string {
 	return norm.NFC.String(strings.TrimSuffix(pattern, "/"))
 }
 
@@ -167,7 +166,7 @@ func normalizePattern(pattern string) string {
 func normalizePatterns(patterns []string) []string {
 	normalized := make([]string, len(patterns))
 	for index, pattern := range patterns {
-		normalized[index] = normalizePattern(pattern)
+		normalized[index] = NormalizePattern(pattern)
 	}
 	slices.Sort(normalized)
 	return slices.Compact(normalized)
@@ -224,7 +223,7 @@ func (l *DenyList) NewMatcher() *DenyMatcher {
 func NewPatternMatcher(patterns []string) *DenyMatcher {
 	var list DenyList
 	for _, pattern := range patterns {
-		list.Entries = append(list.Entries, DenyEntry{Pattern: normalizePattern(pattern)})
+		list.Entries = append(list.Entries, DenyEntry{Pattern: NormalizePattern(pattern)})
 	}
 	return list.NewMatcher()
 }

@@ -1,10 +1,17 @@
 package catalog
 
 import (
+	"context"
+	"math/rand/v2"
+
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
+
+// denyListFormatLevel is that from which gateways apply a video.DenyList, and storage nodes keep its markers.
+const denyListFormatLevel = 5
 
 // formatDenyListKey returns the key of a video.DenyList. It has the form of the patterns of the zero version,
 // so that every release backs it up and routes it, and no removal of a version deletes it.
@@ -14,4 +21,45 @@ func formatDenyListKey(id string) string {
 
 func putDenyList(id string, list *video.DenyList) clientv3.Op {
 	return clientv3.OpPut(formatDenyListKey(id), encodeValue(list))
+}
+
+// isDenyListSupported reads the registry unless a NodeWatcher has seen the level, because that may not have run yet.
+func (c *Catalog) isDenyListSupported(ctx context.Context) (bool, error) {
+	if c.formatLevel.Load() >= denyListFormatLevel {
+		return true, nil
+	}
+	nodes, err := c.ListNodes(ctx)
+	return cluster.GetLowestFormatLevel(nodes) >= denyListFormatLevel, err
+}
+
+// replaceDenyList advances the order of list, and returns the change that writes it, without conditions. current may be nil.
+func (c *Catalog) replaceDenyList(id string, list *video.DenyList, incarnation uint64, current *video.Record, needsNotice bool) *change {
+	list.Incarnation, list.Sequence = max(list.Incarnation, incarnation), list.Sequence+1
+	batch := MarkerBatch{VideoID: id, Markers: listDenyListMarkers(video.Reference{ID: id}, list)}
+	marker := &batch.Markers[0]
+	if current != nil { // A marker beside a fragment never expires.
+		if marker.Key.Version, batch.Homes = current.Version, current.Homes[:]; needsNotice {
+			marker.Notice = NewMarkerNotice(EventFilesChanged, current, rand.Int64())
+		}
+	}
+	return c.addPurgeNotice(&change{operations: []clientv3.Op{putDenyList(id, list)}, markers: batch}, id, marker.Notice)
+}
+
+// listDenyListMarkers returns none for a list that is nil or was never stored.
+func listDenyListMarkers(reference video.Reference, list *video.DenyList) []video.Marker {
+	if list == nil || list.Sequence == 0 {
+		return nil
+	}
+	marker := newMarker(reference)
+	marker.DenyList = list
+	return []video.Marker{marker}
+}
+
+func (s *VideoState) listDenyListMarkers() []video.Marker {
+	return listDenyListMarkers(video.Reference{ID: s.ID}, s.DenyList)
+}
+
+// listMarkers returns the markers of the version's patterns and of its video's deny list.
+func (s *storedPatterns) listMarkers(reference video.Reference) []video.Marker {
+	return append(repeatPatternMarkers(reference, s.patterns, s.order.Order), listDenyListMarkers(reference, &s.denyList)...)
 }

@@ -2,7 +2,6 @@ package catalog_test
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -164,18 +163,6 @@ func replaceAllPatterns(pattern string) func(context.Context, []catalog.VersionP
 	}
 }
 
-func TestRetryOfAPartlyAppliedEditReportsAnUnknownOutcome(t *testing.T) {
-	client := catalogtest.Start(t, 1)
-	records := commitPublicVersions(t, client, 3, "*")
-	editPatterns := func() error {
-		return client.EditPublicPatterns(newAttemptContext(t, time.Time{}), "pilot", newIfMatch(records[2]), replaceAllPatterns(strings.Repeat("a", 500_000)))
-	}
-	interruptAfterCommit(t, client, editPatterns)
-	commitNewVersion(t, client, "pilot")
-	require.ErrorIs(t, editPatterns(), video.ErrPreconditionFailed)
-	require.ErrorIs(t, client.RecordResponse(newAttemptContext(t, time.Time{}), "pilot"), catalog.ErrOutcomeUnknown)
-}
-
 func TestHideDuringARebuildTakesEffectOnce(t *testing.T) {
 	client := catalogtest.Start(t, 1)
 	client.SetFormatLevel(cluster.FormatLevel)
@@ -187,13 +174,16 @@ func TestHideDuringARebuildTakesEffectOnce(t *testing.T) {
 	receipt, err := client.ResumeWrite(newAttemptContext(t, time.Time{}), "pilot")
 	require.NoError(t, err)
 	require.NotNil(t, receipt)
-	requirePatterns(t, client, record, video.ExcludePatterns([]string{"poster.jpg"}, []string{"poster.jpg"})...)
+	require.False(t, isServed(t, client, record, "poster.jpg"))
 
-	require.NoError(t, client.SetPublicPatterns(t.Context(), "pilot", video.Precondition{}, []string{"poster.jpg"}))
+	require.NoError(t, client.EditFiles(t.Context(), "pilot", video.Precondition{}, func(_ context.Context, edit *catalog.FileEdit) error {
+		edit.DenyList.Entries = nil
+		return nil
+	}))
 	require.ErrorIs(t, hidePoster(), catalog.ErrRepeated)
 	_, err = client.ResumeWrite(newAttemptContext(t, time.Time{}), "pilot")
 	require.NoError(t, err)
-	requirePatterns(t, client, record, "poster.jpg")
+	require.True(t, isServed(t, client, record, "poster.jpg"))
 }
 
 func TestRollbackAfterAnInterruptedDeleteIsNotFoundDespiteItsPrecondition(t *testing.T) {

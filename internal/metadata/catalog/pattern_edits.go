@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,12 +19,15 @@ const (
 	// transactions, etcd adds up only the longest list of each level.
 	versionsPerGroup   = 50
 	maxVersionsPerEdit = versionsPerGroup * versionsPerGroup
-	maxBytesPerEdit    = 1 << 20
+	maxBytesPerEdit    = 1400 << 10
 	// maxConcurrentMarkerWrites bounds the versions of one edit whose markers are in flight.
 	maxConcurrentMarkerWrites = 8
 	// An edit starts again after a conflict until it has made minEditPassCount passes and callTimeout has passed.
 	minEditPassCount = 5
 )
+
+// ErrEditTooLarge means that an edit, which has had no effect, does not fit one transaction.
+var ErrEditTooLarge = errors.New("the change of public files is too large for one transaction")
 
 var errEditConflict = fmt.Errorf("%w: concurrent writes keep changing the video or its public files", ErrUnavailable)
 
@@ -39,13 +41,30 @@ type VersionPatterns struct {
 	stored storedPatterns
 }
 
-// GetRevision returns a number that changes with the stored patterns, and is 0 while they are those of the upload.
+// IsEdited reports whether the stored patterns may differ from those of the upload.
+func (v *VersionPatterns) IsEdited() bool {
+	return v.stored.getRevision() != 0 || v.Record.Origin != (video.Version{}) // A conversion copied patterns that may have been edited.
+}
+
+// GetRevision returns a number that changes with the stored patterns and the deny list. It is 0 only if neither was ever edited.
 func (v *VersionPatterns) GetRevision() int64 {
-	revision := v.stored.getRevision()
-	if revision == 0 && v.Record.Origin != (video.Version{}) {
-		return -1 // A conversion copies patterns that may have been edited.
+	revision := v.stored.getRevision() + v.stored.denyList.Sequence
+	if revision == 0 && v.IsEdited() {
+		return -1
 	}
 	return revision
+}
+
+// GetDenyList returns the stored list of the video. Its Sequence is 0 if there is none.
+func (v *VersionPatterns) GetDenyList() *video.DenyList { return &v.stored.denyList }
+
+// FileEdit is all that decides which files of a video are public. An edit replaces Patterns of Versions and changes DenyList.
+type FileEdit struct {
+	// Versions starts with the current version.
+	Versions []VersionPatterns
+	DenyList video.DenyList
+	// CanExtendDenyList means that all nodes read the list. Otherwise a hide must change the patterns of each version.
+	CanExtendDenyList bool
 }
 
 // GetCurrentPatterns returns the current version of id and its patterns, at one revision.
@@ -66,177 +85,142 @@ func (c *Catalog) GetCurrentPatterns(ctx context.Context, id string) (*video.Pla
 	}
 }
 
-// EditPublicPatterns calls edit with the versions of id, the current one first, and stores the Patterns that
-// it has replaced. After a conflict it calls edit again. The precondition, the current version's patterns and
-// as many retained versions as fit are one transaction. Any other retained versions are changed before it.
+// EditPublicPatterns is EditFiles without the deny list.
 func (c *Catalog) EditPublicPatterns(ctx context.Context, id string, precondition video.Precondition, edit func(context.Context, []VersionPatterns) error) error {
-	return c.HideFiles(ctx, id, precondition, nil, edit)
+	return c.EditFiles(ctx, id, precondition, func(ctx context.Context, files *FileEdit) error {
+		files.CanExtendDenyList = false
+		return edit(ctx, files.Versions)
+	})
 }
 
-// HideFiles is EditPublicPatterns for an edit that hides the files of the patterns hidden. Those also apply to versions on lost nodes.
-func (c *Catalog) HideFiles(ctx context.Context, id string, precondition video.Precondition, hidden []string, edit func(context.Context, []VersionPatterns) error) error {
-	return c.editPatterns(ctx, id, precondition, video.Hiding{Patterns: hidden}, edit)
-}
-
-// RestrictFiles is EditPublicPatterns for an edit that sets the whole list. Versions on lost nodes keep only the files of the patterns allowed.
-func (c *Catalog) RestrictFiles(ctx context.Context, id string, precondition video.Precondition, allowed []string, edit func(context.Context, []VersionPatterns) error) error {
-	return c.editPatterns(ctx, id, precondition, video.Hiding{Patterns: video.TruncatePatterns(allowed), IsRestriction: true}, edit)
-}
-
-func (c *Catalog) editPatterns(ctx context.Context, id string, precondition video.Precondition, hiding video.Hiding, edit func(context.Context, []VersionPatterns) error) error {
-	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) (err error) {
-		editor := &patternEditor{Catalog: c, id: id, precondition: precondition, edit: edit}
-		if (len(hiding.Patterns) > 0 || hiding.IsRestriction) && getHistory(ctx).incarnation > 0 {
-			if editor.hiding, err = c.newAppliedHiding(ctx, rand.Uint64(), hiding.Patterns); err != nil {
-				return err
-			}
-			editor.hiding.IsRestriction = hiding.IsRestriction && editor.hiding.Order != 0
-		}
+// EditFiles calls edit, and stores its changes in one transaction or returns ErrEditTooLarge. After a conflict it calls edit again.
+func (c *Catalog) EditFiles(ctx context.Context, id string, precondition video.Precondition, edit func(context.Context, *FileEdit) error) error {
+	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
 		for passCount, startedAt := 1, time.Now(); ; passCount++ {
-			err := editor.runPass(ctx)
-			if editor.isPartlyApplied && errors.Is(err, video.ErrPreconditionFailed) {
-				return fmt.Errorf("%w: video %q was replaced after the public files of only some retained versions were changed", ErrUnavailable, id)
-			} else if !errors.Is(err, errEditConflict) || passCount >= minEditPassCount && time.Since(startedAt) > callTimeout {
+			files, conditions, err := c.readFileEdit(ctx, id, precondition)
+			if err == nil {
+				err = edit(ctx, files)
+			}
+			if err == nil {
+				err = c.commitFileEdit(ctx, id, files, conditions)
+			}
+			if !errors.Is(err, errEditConflict) || passCount >= minEditPassCount && time.Since(startedAt) > callTimeout {
 				return err
 			}
 		}
 	})
 }
 
-type patternEditor struct {
-	*Catalog
-	id              string
-	precondition    video.Precondition
-	edit            func(context.Context, []VersionPatterns) error
-	isPartlyApplied bool
-	// hiding is stored if it has an Order.
-	hiding video.Hiding
-	// Each transaction requires that the current record has currentRevision, and that no patterns follow patternRevision.
-	currentRevision, patternRevision int64
-}
-
-func (e *patternEditor) readVersionPatterns(ctx context.Context) (versions []VersionPatterns, err error) {
-	shard := e.getShard(e.id)
-	if _, e.patternRevision, err = shard.readCompleteWithRevision(ctx); err != nil {
-		return nil, err
+// readFileEdit also returns the conditions that the current version, all patterns and the deny list are unchanged.
+func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition video.Precondition) (files *FileEdit, conditions []clientv3.Cmp, err error) {
+	shard, files := c.getShard(id), &FileEdit{}
+	results, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(formatDenyListKey(id)))
+	if err != nil {
+		return nil, nil, err
+	} else if _, err := decodeOptionalValue(results[0], &files.DenyList); err != nil {
+		return nil, nil, err
 	}
-	current, retained, err := shard.readVersions(ctx, e.id)
-	if e.currentRevision = current.revision; err != nil {
-		return nil, err
+	current, retained, err := shard.readVersions(ctx, id)
+	if err != nil {
+		return nil, nil, err
 	} else if current.record == nil {
-		return nil, fmt.Errorf("video %q: %w", e.id, ErrNotFound)
-	} else if err := e.precondition.Check(current.record); err != nil {
-		return nil, err
+		return nil, nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+	} else if err := precondition.Check(current.record); err != nil {
+		return nil, nil, err
+	} else if files.CanExtendDenyList, err = c.isDenyListSupported(ctx); err != nil {
+		return nil, nil, err
 	}
 	err = readForEach(ctx, shard, slices.Insert(retained, 0, *current.record), func(record video.Record) []string { return listPatternKeys(record.Reference()) },
 		func(record video.Record, results [][]*mvccpb.KeyValue) error {
 			stored, err := decodePatterns(results)
-			versions = append(versions, VersionPatterns{Record: &record, Patterns: slices.Clone(stored.patterns), stored: stored})
+			stored.denyList = files.DenyList
+			files.Versions = append(files.Versions, VersionPatterns{Record: &record, Patterns: slices.Clone(stored.patterns), stored: stored})
 			return err
 		})
-	return versions, err
+	if files.DenyList.Sequence == 0 {
+		files.DenyList.IsIncomplete = slices.ContainsFunc(files.Versions, func(version VersionPatterns) bool { return version.IsEdited() })
+	}
+	return files, []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasNoWriteAfter(publicPrefix+id+"/", revision)}, err
 }
 
-// editBatch is the part of an edit that fits one transaction.
-type editBatch struct {
-	// operations has one for each version.
-	operations []clientv3.Op
-	byteCount  int
-	markers    []MarkerBatch
+// changesDenyList creates a list with the first edit, even an empty one, so that later hides are known to be on it.
+func (e *FileEdit) changesDenyList(changesPatterns bool) bool {
+	if stored := e.Versions[0].GetDenyList(); stored.Sequence > 0 {
+		return !e.DenyList.HasSameContent(stored)
+	}
+	return e.CanExtendDenyList && (changesPatterns || len(e.DenyList.Entries) > 0)
 }
 
-// divideIntoBatches returns at least one batch. The first has the current version.
-func (e *patternEditor) divideIntoBatches(versions []VersionPatterns) []editBatch {
-	batches := []editBatch{{byteCount: len(encodeValue(e.hiding))}}
-	for index, version := range versions {
-		isChanged := !slices.Equal(version.Patterns, version.stored.patterns)
-		isEdited := isChanged || version.IsExplicit && version.GetRevision() == 0
-		// A restriction hides more than an edit that knows the files, so a rebuild must not apply it to this version.
-		needsHigherOrder := e.hiding.IsRestriction && len(version.Patterns) > 0 && version.stored.order.Order < e.hiding.Order
-		if !isEdited && !needsHigherOrder {
+// prepareFileEdit returns the change, and the markers that the change does not send in full to the homes of their version.
+func (c *Catalog) prepareFileEdit(ctx context.Context, id string, files *FileEdit) (next *change, laterBatches []MarkerBatch, err error) {
+	current := files.Versions[0].Record
+	next = &change{markers: MarkerBatch{VideoID: id, Homes: current.Homes[:]}}
+	var operations []clientv3.Op // one for each version
+	var batches []MarkerBatch
+	hasPatterns, byteCount := false, 0
+	for _, version := range files.Versions {
+		if hasPatterns = hasPatterns || len(version.stored.patterns) > 0; slices.Equal(version.Patterns, version.stored.patterns) && (!version.IsExplicit || version.IsEdited()) {
 			continue
 		}
-		operations, recordKey := e.replacePatterns(&version.stored, version.Record, version.Patterns, isEdited && e.needsNotices()).operations, formatRecordKey(version.Record)
-		byteCount := len(recordKey)
-		for _, operation := range operations {
-			byteCount += len(operation.KeyBytes()) + len(operation.ValueBytes())
+		writes, recordKey := c.replacePatterns(&version.stored, version.Record, version.Patterns, c.needsNotices()).operations, formatRecordKey(version.Record)
+		operations = append(operations, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)}, writes, nil))
+		batch := version.stored.newMarkerBatch(version.Record)
+		if batches, byteCount = append(batches, batch), byteCount+len(recordKey)+countOperationBytes(writes); version.Record != current {
+			laterBatches = append(laterBatches, batch)
 		}
-		if last := batches[len(batches)-1]; len(last.operations) == maxVersionsPerEdit || len(last.operations) > 0 && last.byteCount+byteCount > maxBytesPerEdit {
-			batches = append(batches, editBatch{})
-		}
-		batch, isPresent := &batches[len(batches)-1], clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)
-		batch.operations, batch.byteCount = append(batch.operations, clientv3.OpTxn([]clientv3.Cmp{isPresent}, operations, nil)), batch.byteCount+byteCount
-		if isChanged || needsHigherOrder || index == 0 { // RunRepeatableWrite writes the markers of the other versions together.
-			batch.markers = append(batch.markers, version.stored.newMarkerBatch(version.Record))
-		}
+		next.markers.Markers = append(next.markers.Markers, newPatternMarkers(version.Record.Reference(), version.stored.patterns, version.stored.order)...)
 	}
-	return batches
-}
-
-func (e *patternEditor) runPass(ctx context.Context) error {
-	versions, err := e.readVersionPatterns(ctx)
-	if err == nil {
-		err = e.edit(ctx, versions)
+	// The list's marker follows theirs: a publish has copied the entries that it removes into the patterns of the retained versions.
+	if files.changesDenyList(len(operations) > 0) {
+		list := c.replaceDenyList(id, &files.DenyList, getHistory(ctx).incarnation, current, c.needsNotices() && hasPatterns && len(operations) == 0)
+		next.operations, next.markers.Markers = list.operations, append(next.markers.Markers, list.markers.Markers...)
 	}
-	if err != nil {
-		return err
+	if byteCount += countOperationBytes(next.operations); len(next.markers.Markers) > 0 { // v0.7.0 may have committed the record without its marker.
+		next.markers.Markers = append(next.markers.Markers, NewRecordMarker(current))
 	}
-	if e.hiding.Order != 0 && !e.hiding.IsRestriction {
-		e.hiding.UnaffectedHashes = hashUnchangedPatterns(versions)
+	if byteCount+len(encodeValue(next.markers)) > maxBytesPerEdit { // A marker without its long patterns hides all files of its version.
+		laterBatches, next.markers.Markers = batches, slices.DeleteFunc(next.markers.Markers, hasLongPatterns)
 	}
-	getHistory(ctx).hasChangedVideo = slices.ContainsFunc(versions, func(version VersionPatterns) bool { return !slices.Equal(version.Patterns, version.stored.patterns) })
-	for index, batch := range slices.Backward(e.divideIntoBatches(versions)) {
-		if err := e.commitBatch(ctx, batch.operations, index == 0); err != nil {
-			return err
-		}
-		writes, writeContext := errgroup.WithContext(ctx)
-		writes.SetLimit(maxConcurrentMarkerWrites)
-		for _, markers := range batch.markers {
-			writes.Go(func() error { return e.writeMarkers(writeContext, markers) })
-		}
-		if err := writes.Wait(); err != nil {
-			return err
-		}
+	if byteCount += len(encodeValue(next.markers)); byteCount > maxBytesPerEdit || len(operations) > maxVersionsPerEdit {
+		return nil, nil, fmt.Errorf("%w: it has %d bytes in %d versions of video %q, expected at most %d in %d: purge its retained versions first",
+			ErrEditTooLarge, byteCount, len(operations), id, maxBytesPerEdit, maxVersionsPerEdit)
 	}
-	return nil
-}
-
-// hashUnchangedPatterns returns the value of video.Hiding.UnaffectedHashes, with at most maxVersionsPerEdit entries.
-func hashUnchangedPatterns(versions []VersionPatterns) (hashes []uint64) {
-	for _, version := range versions {
-		if len(hashes) < maxVersionsPerEdit && len(version.Patterns) > 0 && slices.Equal(version.Patterns, version.stored.patterns) {
-			hashes = append(hashes, video.HashVersionPatterns(version.Record, version.Patterns))
-		}
-	}
-	return hashes
-}
-
-// commitBatch stores the receipt if isLast is set.
-func (e *patternEditor) commitBatch(ctx context.Context, operations []clientv3.Op, isLast bool) error {
-	next := &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+e.id, e.currentRevision), hasNoWriteAfter(publicPrefix+e.id+"/", e.patternRevision)}}
 	for group := range slices.Chunk(operations, versionsPerGroup) {
 		next.operations = append(next.operations, clientv3.OpTxn(nil, group, nil))
 	}
+	return next, laterBatches, nil
+}
+
+func countOperationBytes(operations []clientv3.Op) (byteCount int) {
+	for _, operation := range operations {
+		byteCount += len(operation.KeyBytes()) + len(operation.ValueBytes())
+	}
+	return byteCount
+}
+
+func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) error {
+	next, laterBatches, err := c.prepareFileEdit(ctx, id, files)
+	if err != nil {
+		return err
+	}
+	next.conditions = conditions
 	wasSent := false
-	prepareOnce := func(context.Context) (*change, error) {
+	err = c.updateOnce(ctx, id, &Receipt{}, func(context.Context) (*change, error) {
 		if wasSent {
 			return nil, errEditConflict
 		}
 		wasSent = true
 		return next, nil
+	})
+	if err != nil || len(laterBatches) == 0 {
+		return err
+	} else if err := c.getShard(id).publishWrites(ctx, id); err != nil {
+		return err
 	}
-	if isLast && e.hiding.Order != 0 {
-		next.operations = append(next.operations, clientv3.OpPut(formatHidingKey(e.id, &e.hiding), encodeValue(e.hiding)))
-		if err := e.updateOnce(ctx, e.id, &Receipt{HidingID: &e.hiding.ID}, prepareOnce); err != nil {
-			return err
-		}
-		return e.writeMarkers(ctx, newHidingBatch(e.id, &e.hiding))
-	} else if isLast {
-		return e.updateOnce(ctx, e.id, &Receipt{}, prepareOnce)
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(maxConcurrentMarkerWrites)
+	for _, batch := range laterBatches {
+		writes.Go(func() error { return c.writeMarkers(ctx, batch) })
 	}
-	e.isPartlyApplied = true
-	e.addPartialEffect(next, e.id, GetAttempt(ctx))
-	err := e.getShard(e.id).update(ctx, prepareOnce)
-	e.patternRevision = next.revision
-	return err
+	return writes.Wait()
 }

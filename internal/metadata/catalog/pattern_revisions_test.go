@@ -11,7 +11,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -29,10 +28,9 @@ func TestEditOfPatternsCoversAConcurrentUploadAndTheVersionThatItReplaces(t *tes
 
 func TestHidingDuringARebuildEndsTheInitialRevision(t *testing.T) {
 	client := catalogtest.Start(t, 1)
-	client.SetFormatLevel(cluster.ExclusionFormatLevel)
 	record := commitNewVersion(t, client, "pilot")
 	require.NoError(t, client.HideDuringRebuild(t.Context(), "pilot", []string{"poster.jpg"}))
-	stored, err := client.GetVersionPatterns(t.Context(), record)
+	_, stored, err := client.GetCurrentPatterns(t.Context(), record.ID)
 	require.NoError(t, err)
 	require.Empty(t, stored.Patterns)
 	require.NotZero(t, stored.GetRevision())

@@ -16,7 +16,7 @@ import (
 const (
 	// patternOrderSuffix follows the key of a version's patterns, and holds their patternOrder.
 	patternOrderSuffix = "/order"
-	// maxShortPatternBytes bounds the patterns in a marker that a storage node of v0.5.0 can list.
+	// maxShortPatternBytes bounds the patterns that need no second marker without them.
 	maxShortPatternBytes = 4 << 10
 )
 
@@ -66,16 +66,20 @@ func ChecksumPatterns(patterns []string) uint64 {
 	return xxh3.HashString(strings.Join(patterns, "\x00"))
 }
 
-// newPatternMarkers adds a marker without the patterns if they are long, so that every node lists the change.
+// newPatternMarkers adds a marker without the patterns if they are long, which fits any transaction.
 func newPatternMarkers(reference video.Reference, patterns []string, order patternOrder) []video.Marker {
 	short := newMarker(reference)
 	short.PatternChange, short.Notice = &video.PatternChange{Order: order.Order, Checksum: ChecksumPatterns(patterns)}, order.Notice
 	full := short
 	full.PatternChange = &video.PatternChange{Order: order.Order, Checksum: short.PatternChange.Checksum, Patterns: patterns}
-	if len(strings.Join(patterns, "\x00")) > maxShortPatternBytes {
+	if hasLongPatterns(full) {
 		return []video.Marker{full, short}
 	}
 	return []video.Marker{full}
+}
+
+func hasLongPatterns(marker video.Marker) bool {
+	return marker.PatternChange != nil && len(strings.Join(marker.PatternChange.Patterns, "\x00")) > maxShortPatternBytes
 }
 
 // repeatPatternMarkers returns the markers of stored patterns without their notice, or none if they were never set.
@@ -132,18 +136,6 @@ func (c *Catalog) GetServedFiles(ctx context.Context, reference video.Reference)
 	return video.ParseServedFiles(stored.patterns, &stored.denyList)
 }
 
-// GetPatternsOfExistingVersion is GetPublicPatterns, but returns ErrVersionNotFound for a removed version.
-func (c *Catalog) GetPatternsOfExistingVersion(ctx context.Context, reference video.Reference) ([]string, error) {
-	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
-	if err == nil && stored.revision == 0 {
-		_, err = c.GetVersion(ctx, reference)
-	}
-	return stored.patterns, err
-}
-
-// clearUnsupportedPatterns returns patterns.
-func (c *Catalog) clearUnsupportedPatterns(patterns []string) []string { return patterns }
-
 // replacePatterns updates stored, and returns the change that writes it. conditions must cover the record.
 func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, needsNotice bool, conditions ...clientv3.Cmp) *change {
 	stored.order = patternOrder{Order: max(stored.order.Order+1, c.Now().UnixNano())}
@@ -174,14 +166,12 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 // Call it within RunRepeatableWrite.
 func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, expected, patterns []string) error {
 	var stored storedPatterns
-	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (_ *change, err error) {
+	return c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (_ *change, err error) {
 		if stored, err = c.getShard(record.ID).readPatterns(ctx, record.Reference()); err != nil || !slices.Equal(stored.patterns, expected) {
 			return nil, err
 		}
-		return c.replacePatterns(&stored, record, patterns, c.needsNotices(), version.isUnchanged()), nil
+		next := c.replacePatterns(&stored, record, patterns, c.needsNotices(), version.isUnchanged())
+		next.markers = stored.newMarkerBatch(&version.Record)
+		return next, nil
 	})
-	if err != nil {
-		return err
-	}
-	return c.writeMarkers(ctx, stored.newMarkerBatch(record))
 }

@@ -29,19 +29,16 @@ func newHidingBatch(id string, hiding *video.Hiding) MarkerBatch {
 	return MarkerBatch{VideoID: id, Markers: []video.Marker{marker}}
 }
 
-// HideDuringRebuild hides the files that the valid patterns select in all versions of id, also in those that
-// the rebuild has yet to find. It is for a caller who got ErrRebuilding, and also works if the rebuild has ended since.
+// HideDuringRebuild adds the valid patterns to the deny list of id, which need not exist, without comparing them with any
+// file. If a rebuild has yet to find the list, that happens before it ends. It may return video.ErrDenyListFull.
 func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []string) error {
-	if c.formatLevel.Load() < cluster.ExclusionFormatLevel {
-		return ErrRebuilding
-	}
 	hiding := &video.Hiding{ID: rand.Uint64(), Patterns: patterns, NeedsNotices: c.needsNotices()}
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
 		if err := checkChallenge(ctx); err != nil {
 			return err
 		}
-		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(context.Context) (*change, error) {
-			return &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}}, nil
+		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(ctx context.Context) (*change, error) {
+			return &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}}, c.checkHidingFits(ctx, id, patterns)
 		})
 		if err != nil {
 			return err
@@ -50,13 +47,27 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 	})
 }
 
+// checkHidingFits returns video.ErrDenyListFull if patterns, the pending hidings and what is known of the list exceed its limits.
+func (c *Catalog) checkHidingFits(ctx context.Context, id string, patterns []string) error {
+	results, err := c.getShard(id).read(ctx, clientv3.OpGet(formatDenyListKey(id)), clientv3.OpGet(hidingPrefix+id+"/", clientv3.WithPrefix()))
+	if err != nil {
+		return err
+	}
+	var list video.DenyList
+	_, _ = decodeOptionalValue(results[0], &list) // The rebuild replaces an undecodable list.
+	for _, entry := range results[1] {
+		if hiding := new(video.Hiding); decodeValue(entry, hiding) == nil && !hiding.IsApplied {
+			patterns = slices.Concat(patterns, hiding.Patterns)
+		}
+	}
+	return list.Hide(patterns, true)
+}
+
 // completeHiding does all that follows the commit of a hiding. It is idempotent.
 func (c *Catalog) completeHiding(ctx context.Context, id string, hidingID uint64) error {
 	shard, hiding := c.getShard(id), &video.Hiding{ID: hidingID}
 	if revision, err := shard.readValue(ctx, formatHidingKey(id, hiding), hiding); err != nil || revision == 0 {
 		return err
-	} else if hiding.Order != 0 {
-		return cmp.Or(c.writeMarkers(ctx, newHidingBatch(id, hiding)), c.rewriteMarkers(bypassRebuildGate(ctx), id))
 	} else if hiding.IsApplied {
 		return nil
 	}
@@ -91,60 +102,64 @@ func (c *Catalog) ApplyHidings(ctx context.Context, writeMarkers MarkerWriter) e
 	})
 }
 
-// applyHiding ends with a pass that finds no new version, because a concurrent conversion copies patterns.
+// applyHiding moves a pending hiding to the deny list. Beside nodes of v0.7.0, it also excludes the files from every version.
 func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hiding, writeMarkers MarkerWriter) error {
 	ctx = bypassRebuildGate(ctx)
-	isApplied := map[video.Version]bool{}
-	for appliedCount := -1; appliedCount < len(isApplied); {
-		appliedCount = len(isApplied)
-		current, records, err := c.ListVersions(ctx, id)
-		if current != nil {
-			records = append(records, *current)
-		}
-		for index := 0; index < len(records) && err == nil; index++ {
-			if record := &records[index]; !isApplied[record.Version] {
-				isApplied[record.Version], err = true, c.excludePatterns(ctx, record, hiding, writeMarkers)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	applied, err := c.newAppliedHiding(ctx, hiding.ID, hiding.Patterns)
+	isSupported, err := c.isDenyListSupported(ctx)
 	if err != nil {
 		return err
-	} else if err := writeMarkers(ctx, newHidingBatch(id, &applied)); err != nil {
+	}
+	state, err := c.GetVideoState(ctx, id)
+	for index := 0; err == nil && !isSupported && index < len(state.Versions); index++ {
+		err = c.excludePatterns(ctx, &state.Versions[index].Record, hiding, writeMarkers)
+	}
+	if err != nil {
+		return err
+	}
+	batch, err := c.addHidingToDenyList(ctx, state, hiding)
+	if err != nil {
+		return err
+	}
+	applied := &video.Hiding{ID: hiding.ID, IsApplied: true}
+	if err := writeMarkers(ctx, batch); err != nil {
+		return err
+	} else if err := writeMarkers(ctx, newHidingBatch(id, applied)); err != nil {
 		return err
 	}
 	return c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(applied))
 }
 
-func (c *Catalog) newAppliedHiding(ctx context.Context, hidingID uint64, patterns []string) (video.Hiding, error) {
-	applied := video.Hiding{ID: hidingID, IsApplied: true}
-	order, err := c.getHidingOrder(ctx)
-	if order != 0 && c.formatLevel.Load() >= cluster.ExclusionFormatLevel {
-		applied.Patterns, applied.Order = patterns, order
+// addHidingToDenyList returns the markers of the list. It adds nothing unless hiding is pending, so a deposed controller cannot undo a later publish.
+func (c *Catalog) addHidingToDenyList(ctx context.Context, state *VideoState, hiding *video.Hiding) (batch MarkerBatch, err error) {
+	shard, hidingKey, listKey := c.getShard(state.ID), formatHidingKey(state.ID, hiding), formatDenyListKey(state.ID)
+	var current *video.Record
+	if version := state.GetCurrent(); version != nil {
+		current = &version.Record
 	}
-	return applied, err
-}
-
-// getHidingOrder returns an order below that of every later write, or 0 if no rebuild has begun. Any rebuild may have missed
-// disks that return later. The writes on those have a lower order, because it has waited for MaxTakedownLead.
-func (c *Catalog) getHidingOrder(ctx context.Context) (int64, error) {
-	results, err := c.shards[0].read(ctx, clientv3.OpGet(rebuildKey), clientv3.OpGet(removedNodePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
-	if err != nil {
-		return 0, err
-	}
-	var state RebuildState
-	if revision, err := decodeOptionalValue(results[0], &state); err != nil || revision == 0 {
-		return 0, err
-	}
-	// Removed nodes count, because a later rebuild does not know whether they were lost before their removal.
-	hasLostNodes, hiddenAt := len(state.LostNodes) > 0 || state.HasUnlistedNodes || len(results[1]) > 0, c.Now()
-	if !hasLostNodes && !state.CompletedAt.IsZero() && state.CompletedAt.Before(hiddenAt) {
-		hiddenAt = state.CompletedAt // Then a clock that is ahead now affects no later upload.
-	}
-	return hiddenAt.Add(-maxClusterTimeError).UnixNano(), nil
+	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
+		var storedHiding video.Hiding
+		var list video.DenyList
+		var fence cluster.Fence
+		stored, err := shard.readKeys(ctx, hidingKey, listKey, fenceKey)
+		err = cmp.Or(err, stored.decodeValue(hidingKey, &storedHiding), stored.decodeValue(listKey, &list), stored.decodeValue(fenceKey, &fence))
+		if batch = (MarkerBatch{VideoID: state.ID, Markers: listDenyListMarkers(video.Reference{ID: state.ID}, &list)}); err != nil || stored[hidingKey] == nil || storedHiding.IsApplied {
+			return nil, err
+		}
+		if list.Sequence == 0 {
+			list.IsIncomplete = slices.ContainsFunc(state.Versions, func(version *VersionState) bool {
+				return version.PatternOrder != 1 && version.patternRevision != 0 || version.Origin != (video.Version{})
+			})
+		}
+		if list.Hide(hiding.Patterns, true) != nil { // The hide was acknowledged before the list was found.
+			_ = list.Hide([]string{"*"}, true) // It replaces all entries.
+		}
+		next := c.replaceDenyList(state.ID, &list, fence.Incarnation, current, hiding.NeedsNotices)
+		if batch, next.conditions = next.markers, stored.areUnchanged(hidingKey, listKey); getHistory(ctx) == nil {
+			next.markers = MarkerBatch{} // No client reads the list before the rebuild ends.
+		}
+		return next, nil
+	})
+	return batch, err
 }
 
 // excludePatterns changes nothing unless hiding is pending, so a deposed controller cannot undo a later publication.
@@ -157,7 +172,7 @@ func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hid
 		if err == nil {
 			stored, err = shard.readPatterns(ctx, record.Reference())
 		}
-		patterns := video.ExcludePatterns(stored.patterns, hiding.Patterns)
+		patterns := video.ExcludePatterns(stored.patterns, video.AddNormalForms(hiding.Patterns))
 		if err != nil || revision == 0 || current.IsApplied || slices.Equal(patterns, stored.patterns) && stored.getRevision() != 0 {
 			return nil, err
 		}
