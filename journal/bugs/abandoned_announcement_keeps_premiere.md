@@ -6,10 +6,10 @@
 
 **Cause.** The premiere committed after both the delete and the controller had looked for it. Only the announcement's own request checked again, and it had ended.
 
-**Fix.** The controller repeats that check for each announcement that it reads.
+**Fix.** The controller repeats that check for each announcement that it reads. A new leader checks every premiere once, since its predecessor may have failed between the two steps.
 
-**Test.** `TestPremiereLoaderRemovesThePremiereOfAnAbandonedAnnouncement`. `TestAbandonedAnnouncementIsRemovedAfterFailover` is the expected failure of the open case.
+**Test.** `TestPremiereLoaderRemovesThePremiereOfAnAbandonedAnnouncement`. `TestAbandonedAnnouncementIsRemovedAfterFailover` failed before the second change.
 
-**Cost.** Two reads for each announcement, for at most 100 a second. A controller that fails between reading an announcement and checking it leaves the premiere until it expires.
+**Cost.** Two reads for each announcement and, after an election, for each premiere, for at most 100 a second.
 
 **Wrong guess.** The first attempts changed an existing premiere. The delete then fails the delayed transaction's condition.

@@ -7,8 +7,10 @@ With running gateways, it took 8.8 to 9.3 s.
 
 **Cause.** `takedown.js` counts the start of a response as a successful check. No gateway takes part in a file link's hit, whose entry can be 8 s old.
 
-**Fix.** None yet. The watch needs the entry's age, and the entry's lifetime must leave time for a check of 4 s.
+**Fix.** A gateway sends `X-Accel-Expires: 1`, so nginx revalidates an entry after at most 2 s, and the watch counts a hit as that old.
 
-**Test.** `test/repro/leads/late_cache_hit_outlasts_takedown.py`, which is expected to fail.
+**Test.** `test/repro/leads/late_cache_hit_outlasts_takedown.py` now begins a response every 0.25 s for as long as nginx has hits. The last ended 13.4 s after the delete before the fix, and 4.4 s after it with the fix.
 
-**Rejected.** Counting every hit as 8 s old would end valid responses at their first failed check.
+**Cost.** A popular link is revalidated every 1 to 2 s instead of every 8 to 9 s.
+
+**Rejected.** Counting every hit as 8 s old would end valid responses at their first failed check. Authorizing every hit would cost two catalog reads for each view of a poster.

@@ -7,11 +7,8 @@ A gateway that reconnected 3 s later served the segments until then, so a cache 
 
 **Cause.** A takedown chooses the due time of its notice before the commit.
 
-**Fix.** For 10 s after a gateway's start, or after a claim that failed or took over 1 s, a notice's first delivery does not complete it. The event is posted again 10 s later.
+**Fix.** The [timer](../purge-timers.md) starts when a gateway has observed the notice and published the write's markers.
 
-**Test.** `TestPurgeEventIsRepeatedAfterAMetadataOutage` failed before.
+**Test.** `TestPurgeTimerOfALateCommitStartsAtItsObservation` and `TestPurgeTimerStartsAfterTheMarkersOfAFailedDelete`.
 
-**Cost.** Such events arrive twice. A gateway of v0.6.0 still posts them once.
-
-**Open.** A delete that got 503 may have no markers until its repetition or garbage collection. Without a controller, a gateway that stays cut off from metadata can therefore serve the video after the last event.
-`TestPurgeEventFollowsTheMarkersOfARepeatedDelete` is an expected failure. Writing the markers at the first claim would need a second event for every takedown; that was not tried.
+**What failed.** A first fix repeated the events of the first 10 s after an outage that the gateway had seen. It missed the outages of other shards, and a delete that got 503 without markers.

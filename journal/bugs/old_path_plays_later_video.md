@@ -1,21 +1,17 @@
 # old_path_plays_later_video
 
-Open in part: where v0.4.0 itself deleted the video.
-
 **Found by** a model-run reading of the project's history.
 
 **Symptom.** A playback path of v0.4.0 played a later video with its ID.
 
 **Cause.** That release put no creation time into paths, and recorded no deletions.
 
-**Fix.** Such a path follows a later version only while a version from before the path is retained, which shows an overwrite. Its expiry dates it only to a second.
-A version of that second counts as later, unless v0.4.0 committed it.
-A path that is issued while a node of v0.4.0 is registered follows the same rule, also after the upgrade. It has a flag in the token's first byte, which earlier releases sign but do not interpret.
+**Fix.** A path without a creation time gets 403. A path of v0.5.0 to v0.7.0 follows an overwrite only if the record's `FirstCreatedAt` or the path's own retained version proves it.
+A new path has a flag in its token that says that it needs no proof, since every release that can still run records its deletes.
 
-**Test.** `TestPathWithoutCreationTimeFollowsOnlyOverwrites`, `TestPathIssuedBesideV040FollowsOnlyOverwrites` and `TestPathWithoutCreationTimeRefusesAnUploadOfTheSameSecond`. `TestPathRefusesAnUploadAfterAnUnrecordedDelete` is an expected failure.
+**Test.** `TestPathOfAnEarlierReleaseFollowsOnlyProvenOverwrites`.
 
-**Cost.** A path of v0.4.0, or one with that flag, gets 404 after an overwrite once the replaced version is purged or has expired. One from the second of its upload also does after a rollback.
+**Cost.** For a video that was first uploaded before v0.6.0, an earlier release's link gets 404 once its version is replaced and gone. It must be issued again.
+A backup from before the last delete by v0.4.0 still lists that video, so the upgrade steps ask for a new one.
 
-**What failed.** Three cases leave no trace to decide by. If v0.4.0 deletes and uploads within the second of a path, the paths of both videos are the same bytes, and refusing them would end the path in every upload's response.
-If it deletes the video of a path that v0.5.0 or v0.6.0 issued, or of a file link, the catalog equals that after an overwrite. The rule was tried for every path whose video lacks `FirstCreatedAt`.
-That would end the paths and permanent links of all videos from before v0.6.0 at each overwrite and purge, also in a fully upgraded cluster. A restore lists the videos that it deleted after the backup.
+**What failed.** A first fix dated the paths of v0.4.0 by their expiry, to a second, and flagged those that were issued beside such a node. Unflagged paths stayed ambiguous: after a delete by v0.4.0 and an upload, the catalog equals that after an overwrite.

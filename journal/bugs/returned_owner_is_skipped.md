@@ -6,6 +6,8 @@
 
 **Cause.** A gateway checks for a peer's return only when a request would go to that peer, and that request does not wait for the result. So this needs a gateway that has had no such request since the return.
 
-**Fix.** Open; none has been tried. A gateway that can open the version neither itself nor through a successor could wait for the check.
+**Fix.** A gateway sends a heartbeat every second to each registered peer that it has found down, with or without requests.
 
-**Test.** `TestSenderWithoutMetadataUsesAReturnedOwner`, an expected failure.
+**Test.** `TestFirstRequestAfterTheReturnOfAnOwnerReachesIt`.
+
+**Rejected.** Waiting for the check within the request. A gateway notices an outage of metadata only after 5 s, and would not know to wait before that.

@@ -6,7 +6,6 @@
 
 **Cause.** A gateway claims one notice from each shard in turn, and each claim from the silent shard waits 10 s.
 
-**Open.** In a prototype, `PurgeHook.Run` gave each shard its own polling goroutine, and they shared the limit of 8 deliveries. All 47 events then arrived after 10 to 11 s.
-It has had no independent check, and is not merged. One claimed notice of each shard could wait for that limit, so with many shards and a slow receiver more events would arrive twice.
+**Fix.** Each shard has its own goroutine and delivery slots ([purge timers](../purge-timers.md)). In an earlier prototype with such goroutines, all 47 events arrived after 10 to 11 s.
 
-**Test.** `TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother`, which is expected to fail.
+**Test.** `TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother` failed before.

@@ -6,5 +6,6 @@
 
 **Cause.** A gateway polls the shards in turn. While one claim waits, it observes no outage of the other shards.
 
-**Open.** The test and the prototype are those of [unavailable_shard_delays_purge_events](unavailable_shard_delays_purge_events.md). With that prototype, all 4 rounds passed.
-By reading, it still misses an outage that begins and ends while a claimed notice waits for one of 8 slow deliveries.
+**Fix.** A [timer](../purge-timers.md) starts when a gateway observes the notice, so no outage needs detecting.
+
+**Test.** `TestPurgeTimerOfALateCommitStartsAtItsObservation`.

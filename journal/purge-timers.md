@@ -1,0 +1,24 @@
+# When a purge event is due
+
+## Problem
+
+A takedown chose its notice's due time before its commit, and a commit can be late by any time. Gateways compensated by repeating events after an outage that they had seen.
+They polled the shards in turn, so they missed outages, and a silent shard limited the others to one event in 10 s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A goroutine for each shard, with the outage heuristic | An earlier prototype. It still misses an outage while a claim waits for a delivery slot. |
+| Always post twice | Both events can precede the markers of a failed delete. |
+| **The first claim publishes the write, and then starts the timer** | Chosen. The time is read after both, so no outage needs detecting. |
+
+A new notice has the due time zero, which v0.7.0 already treats as a recovered notice whose timer has not started. So the format needs no level.
+
+The 8 delivery slots are for each shard. With shared slots that are taken before the claim, 8 silent shards would hold them all; taken after it, claims expire while they wait.
+
+If the markers reach 5 nodes but not the video's range, the takedown is visible, and a gateway that is cut off may still miss it. The event is then posted every 10 s until the timer can start.
+
+## Cost
+
+Two more catalog writes for each notice, and a poll of each shard every second instead of every 2 s. By construction an event follows its write by 10 to 12 s, as before.

@@ -1,0 +1,32 @@
+# Removed nodes and gateways without metadata
+
+## Problem
+
+A gateway without metadata accepts 36 answers from a range of 52 nodes. If it is cut off together with nodes that are then drained and removed, a delete no longer needs any of those, and the two quorums are disjoint.
+Streams must still survive long outages of metadata.
+
+## Options
+
+None was run except the last.
+
+| Option | Why not |
+| --- | --- |
+| A registry epoch in the nodes' answers | The nodes on the gateway's side do not learn of it either. |
+| Reconfiguration by quorum: a removal first reaches a write quorum of each old range | It needs no clock, but never completes once 28 nodes of a range are dead, and that is when removal is needed. |
+| A lease of minutes | It ends streams during a rebuild. |
+| Every removed node stays in the ranges for the lease | Replacing 40 healthy nodes would refuse deletes for that time. |
+| **A lease of 24 hours, and only nodes that may not know of their drain stay** | Chosen. |
+
+A node that knows of its drain tells the gateway, which does not count it. The controller now notifies the node before it commits the mode, and records a failure in `MayMissDrain`.
+Polls had told the node about a second after the commit, and a script can stop it sooner.
+
+The quorum of all but 4 nodes does not depend on the ranges, so it has no lease. The lease equals the default lifetime of a stream, so no such stream reaches its end.
+
+## Cost
+
+If over 27 nodes of one range die and are removed, its deletes get 503 for 25 hours longer than before. They take effect on every gateway with metadata.
+Ring positions are hashes, so that needs about half of the fleet, at which 81% of the videos have lost over 4 fragments. By the binomial distribution, the loss of one of three zones affects about 0.2% of the ranges.
+
+## Limit
+
+`catalog declare-lost` asserts that the nodes have stopped. If all but 4 nodes that a gateway knows are declared lost while they run beside it, behind a partition, it continues its streams.
