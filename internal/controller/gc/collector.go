@@ -183,11 +183,12 @@ func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retiremen
 	if err := c.config.Catalog.ConfirmRetirements(ctx, shardIndex, retirements); err != nil {
 		return err
 	}
-	keys, isRemoved, err := c.prepareDeletion(ctx, retirements)
+	placements, isRemoved, err := c.readVersions(ctx, retirements)
 	if err != nil {
 		return err
 	}
-	hasFailed := c.DeleteCopies(ctx, keys)
+	retirements = c.publishMoves(ctx, retirements, placements)
+	hasFailed := c.DeleteCopies(ctx, c.listUnreferencedKeys(retirements, placements))
 	completed := slices.DeleteFunc(retirements, func(retirement catalog.StoredRetirement) bool {
 		return c.config.Catalog.Now().Sub(retirement.NotBefore) < deletionRetryLimit &&
 			slices.ContainsFunc(retirement.Copies, func(retired video.Copy) bool { return hasFailed[retired.Node] })
@@ -198,14 +199,14 @@ func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retiremen
 	return c.config.Catalog.CompleteRetirements(ctx, shardIndex, completed, isRemoved)
 }
 
-// prepareDeletion returns the retired copies that no record names, and the versions that have no record. It
+// readVersions returns the placements of the versions of retirements, and the versions that have no record. It
 // looks in the shard of each video ID, which need not be the one in which another process stored the retirement.
-func (c *Collector) prepareDeletion(ctx context.Context, retirements []catalog.StoredRetirement) (map[video.NodeID][]video.CopyKey, map[video.Version]bool, error) {
+func (c *Collector) readVersions(ctx context.Context, retirements []catalog.StoredRetirement) (map[video.Version]*video.Placement, map[video.Version]bool, error) {
 	references := make([]video.Reference, len(retirements))
 	for index, retirement := range retirements {
 		references[index] = retirement.Reference
 	}
-	isRemoved, referenced := map[video.Version]bool{}, map[video.Version][]video.Copy{}
+	isRemoved, byVersion := map[video.Version]bool{}, map[video.Version]*video.Placement{}
 	for shardIndex, inShard := range c.config.Catalog.GroupByShard(references) {
 		removed, err := recovery.PublishRemovals(ctx, c.config.Catalog.Catalog, c.config.Fleet, shardIndex, inShard)
 		if err != nil {
@@ -224,21 +225,39 @@ func (c *Collector) prepareDeletion(ctx context.Context, retirements []catalog.S
 		}
 		for _, placement := range placements {
 			if placement != nil {
-				referenced[placement.Version] = placement.ListCopies()
+				byVersion[placement.Version] = placement
 			}
 		}
 	}
+	return byVersion, isRemoved, nil
+}
+
+// publishMoves returns retirements without those that may have a former home whose successor a rebuild could miss.
+func (c *Collector) publishMoves(ctx context.Context, retirements []catalog.StoredRetirement, placements map[video.Version]*video.Placement) []catalog.StoredRetirement {
+	moved := map[video.Version]*video.Record{}
+	for _, retirement := range retirements {
+		if placement := placements[retirement.Reference.Version]; placement != nil && slices.ContainsFunc(retirement.Copies, func(retired video.Copy) bool { return retired.Range.IsWhole() }) {
+			moved[placement.Version] = &placement.Record
+		}
+	}
+	isUnpublished := recovery.PublishMoves(ctx, c.config.Fleet, slices.Collect(maps.Values(moved)))
+	return slices.DeleteFunc(retirements, func(retirement catalog.StoredRetirement) bool { return isUnpublished[retirement.Reference.Version] })
+}
+
+// listUnreferencedKeys returns the retired copies that no record names.
+func (c *Collector) listUnreferencedKeys(retirements []catalog.StoredRetirement, placements map[video.Version]*video.Placement) map[video.NodeID][]video.CopyKey {
 	keys := map[video.NodeID][]video.CopyKey{}
 	for _, retirement := range retirements {
+		placement := placements[retirement.Reference.Version]
 		for _, retired := range retirement.Copies {
-			if key := retired.Key(retirement.Reference.Version); slices.ContainsFunc(referenced[key.Version], retired.IsSameFile) {
+			if key := retired.Key(retirement.Reference.Version); placement != nil && slices.ContainsFunc(placement.ListCopies(), retired.IsSameFile) {
 				c.config.Logger.Warn("keeping a retired copy that its record names", "video_id", retirement.Reference.ID, "copy", key.String())
 			} else {
 				keys[retired.Node] = append(keys[retired.Node], key)
 			}
 		}
 	}
-	return keys, isRemoved, nil
+	return keys
 }
 
 // DeleteCopies deletes files that are proven garbage, except those of retired nodes, which are left to the audit

@@ -21,8 +21,8 @@ type videoEvidence struct {
 	deletionOrder, provenDeletionOrder uint64
 	// takedownOrder is that of the last deletion whose marker has NeedsNotices.
 	takedownOrder uint64
-	// takedowns has the deletes during rebuilds, by their video.Marker.TakedownAfter.
-	takedowns map[uint64]*catalog.Takedown
+	// takedowns has the deletes during rebuilds.
+	takedowns map[takedownKey]*catalog.Takedown
 	notices   map[uint64]video.MarkerNotice
 	hidings   map[uint64]*video.Hiding
 	denyList  *video.DenyList
@@ -33,6 +33,12 @@ type videoEvidence struct {
 	unmarkedVersions []*catalog.VersionState
 	// raisedDeletion, which it sets too, is the marker of a takedown that has removed a version of a higher order than its own.
 	raisedDeletion *video.Marker
+}
+
+// takedownKey has the TakedownAfter and the HasReservedIncarnations of a marker.
+type takedownKey struct {
+	after                   uint64
+	hasReservedIncarnations bool
 }
 
 // versionEvidence merges the markers of one version.
@@ -105,8 +111,10 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	if marker.NeedsNotices {
 		evidence.takedownOrder = max(evidence.takedownOrder, marker.CommitOrder)
 	}
-	if after := marker.TakedownAfter; after != nil && (marker.NeedsNotices || evidence.takedowns[*after] == nil) {
-		setEntry(&evidence.takedowns, *after, &catalog.Takedown{NeedsNotices: marker.NeedsNotices})
+	if marker.TakedownAfter != nil {
+		if key := (takedownKey{*marker.TakedownAfter, marker.HasReservedIncarnations}); marker.NeedsNotices || evidence.takedowns[key] == nil {
+			setEntry(&evidence.takedowns, key, &catalog.Takedown{NeedsNotices: marker.NeedsNotices})
+		}
 	}
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)

@@ -24,7 +24,6 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/control"
-	"github.com/sovira/vodstore/internal/storage/markerlog"
 	"github.com/sovira/vodstore/internal/storage/markerstore"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 	"github.com/sovira/vodstore/internal/testutil/memorynet"
@@ -40,8 +39,6 @@ type storageNode struct {
 	directory             string
 	files                 sync.Map
 	isDown, hasFailedDisk atomic.Bool
-	// isEarlierRelease makes it report its roster as it is stored, as v0.6.0 does.
-	isEarlierRelease atomic.Bool
 }
 
 // fixture is a catalog and the storage nodes 1 to nodeCount, in simulated time.
@@ -53,6 +50,8 @@ type fixture struct {
 	registered []cluster.Node
 	// onListing is called before a node lists markers, and may fail the call.
 	onListing func(*control.ListMarkersRequest) error
+	// onRoster, unless nil, is called before a node stores a roster, and may fail the call.
+	onRoster func(video.NodeID, *cluster.Roster) error
 }
 
 func runWithFixture(t *testing.T, check func(*fixture)) {
@@ -92,16 +91,19 @@ func (f *fixture) addNode(name string) {
 		},
 	})
 	control.WriteMarkers.Handle(mux, node.WriteMarkers)
-	control.WriteRoster.Handle(mux, node.WriteRoster)
+	control.WriteRoster.Handle(mux, func(ctx context.Context, roster *cluster.Roster) (*control.Empty, error) {
+		if f.onRoster != nil {
+			if err := f.onRoster(registration.ID, roster); err != nil {
+				return nil, err
+			}
+		}
+		return node.WriteRoster(ctx, roster)
+	})
 	control.ListMarkers.Handle(mux, func(ctx context.Context, request *control.ListMarkersRequest) (*control.MarkerList, error) {
 		if err := f.onListing(request); err != nil {
 			return nil, err
 		}
-		list, err := node.ListMarkers(ctx, request)
-		if err == nil && node.isEarlierRelease.Load() {
-			list.Roster = markerlog.New(node.directory).ReadRoster()
-		}
-		return list, err
+		return node.ListMarkers(ctx, request)
 	})
 	control.VerifyCopy.Handle(mux, func(_ context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
 		_, isStored := locateCopy(request.Key)

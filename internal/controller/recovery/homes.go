@@ -132,7 +132,7 @@ func (p *videoPlanner) clearMissingHomes(merged *mergedVersion, homes homeSet) h
 	return cleared
 }
 
-// listRemainingExtras returns the extra copies and read replicas of a stored version, except those whose files are gone. It keeps
+// listRemainingExtras returns the extra copies and read replicas of a stored version whose files are present. It keeps
 // all unless 8 fragments are present, because the return of their disks may be needed. It must follow clearMissingHomes.
 func (p *videoPlanner) listRemainingExtras(merged *mergedVersion, extras []video.Copy) []video.Copy {
 	if len(extras) == 0 {
@@ -143,6 +143,6 @@ func (p *videoPlanner) listRemainingExtras(merged *mergedVersion, extras []video
 		return extras
 	}
 	return slices.DeleteFunc(slices.Clone(extras), func(extra video.Copy) bool {
-		return merged.findCopy(extra) < 0 && p.checkPresence(merged.version, extra) == copyMissing
+		return merged.findCopy(extra) < 0 && p.checkPresence(merged.version, extra) != copyPresent
 	})
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
 func TestRebuiltRecordNamesNoCopyThatHasMovedToAnUnreadNode(t *testing.T) {
@@ -24,6 +26,30 @@ func TestRebuiltRecordNamesNoCopyThatHasMovedToAnUnreadNode(t *testing.T) {
 			f.recoverCatalog(restored)
 			require.Equal(f, record.Homes, f.requireCurrent(record).Homes)
 		}
+	})
+}
+
+func TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		backup := f.writeBackup()
+		for _, move := range []video.Copy{{Fragment: 3, Node: 13}, {Fragment: 4, Node: 15}, {Fragment: 3, Node: 14}} {
+			f.moveFragment(record, move.Fragment, move.Node, true)
+			require.Empty(f, PublishMoves(f.Context(), f.pollFleet(), []*video.Record{record}))
+		}
+		markerCount := 0
+		log := markerlog.New(f.nodes[1].directory)
+		require.NoError(f, log.Compact(f.Context(), time.Now(), func(*video.Marker) bool { markerCount++; return false }))
+		require.Equal(f, 2, markerCount, "a home keeps the markers of the commit and of the last move")
+		f.setDownNodes(13, 14)
+		for _, restored := range [][]byte{nil, backup} {
+			f.recoverCatalog(restored)
+			require.Equal(f, record.Homes, f.requireCurrent(record).Homes)
+		}
+		f.setDownNodes(1, 10)
+		require.True(f, PublishMoves(f.Context(), f.pollFleet(), []*video.Record{record})[record.Version])
 	})
 }
 
@@ -75,10 +101,10 @@ func TestRestoredRecordNamesNoDeletedExtraCopy(t *testing.T) {
 		retained, current := f.uploadVideo("pilot", 1, 0), f.uploadVideo("pilot", 1, 0)
 		remainingCopies := map[*video.Record][]video.Copy{
 			retained: newExtraCopies(intactNode),
-			current:  slices.Concat(newExtraCopies(intactNode), newExtraCopies(unreadNode), newExtraCopies(partlyReadNode)),
+			current:  newExtraCopies(intactNode),
 		}
 		remainingCopies[f.uploadVideo("finale", 1, 0)] = nil
-		deleted := newExtraCopies(emptiedNode)
+		deleted := slices.Concat(newExtraCopies(emptiedNode), newExtraCopies(unreadNode), newExtraCopies(partlyReadNode))
 		for record, remaining := range remainingCopies {
 			f.addExtraCopies(record, slices.Concat(deleted, remaining)...)
 		}
@@ -86,7 +112,6 @@ func TestRestoredRecordNamesNoDeletedExtraCopy(t *testing.T) {
 		for record := range remainingCopies {
 			f.deleteFiles(record, deleted)
 		}
-		f.nodes[partlyReadNode].files.Clear()
 		f.nodes[partlyReadNode].hasFailedDisk.Store(true)
 		f.setDownNodes(unreadNode, unreadNode)
 		f.recoverCatalog(backup)

@@ -14,7 +14,7 @@ import (
 const (
 	// markersPerPartition bounds the controller's memory, which holds the markers of two partitions.
 	markersPerPartition = 1_000_000
-	// markersPerResponse bounds the response of a node of v0.5.0, which has no pages.
+	// markersPerResponse lets a node answer with about one page for each partition.
 	markersPerResponse = 50_000
 	// bucketsPerPartition gives a bucket about 1,300 videos, whose evidence fits in a CPU cache.
 	bucketsPerPartition = 64
@@ -62,7 +62,6 @@ func (m partitionMarkers) addList(node video.NodeID, list *control.MarkerList) e
 			bucket.markers = append(bucket.markers, listedMarker{marker, node, isStored})
 		})
 	}
-	list.Pack()
 	return cmp.Or(addMarkers(list.PackedStored, true), addMarkers(list.PackedAbsent, false))
 }
 

@@ -86,11 +86,10 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 	p.isFullyRead = selectFullyReadNodes(p.surveys)
 	retired := map[video.Version][]video.Copy{}
 	p.planner = videoPlanner{
-		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention),
-		checkPresence: func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
-	}
-	if p.coverage.lastNodeID > 0 && !p.coverage.hasEarlierRelease {
-		p.planner.rebuiltIncarnation, p.planner.mayLackRosters = &p.coverage.rebuiltIncarnation, !p.coverage.intersectsEveryQuorum()
+		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention), rebuiltIncarnation: &p.coverage.rebuiltIncarnation,
+		mayHaveDroppedIncarnation: p.coverage.lastNodeID == 0 || p.coverage.hasEarlierRelease,
+		mayLackRosters:            p.coverage.lastNodeID == 0 || !p.coverage.intersectsEveryQuorum(),
+		checkPresence:             func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
 	}
 	addCopies := func(version video.Version, copies []video.Copy) error {
 		retired[version] = append(retired[version], copies...)

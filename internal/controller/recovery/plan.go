@@ -27,8 +27,10 @@ type videoPlanner struct {
 	retiredCopies map[video.Version][]video.Copy
 	checkPresence func(video.Version, video.Copy) copyPresence
 	retainUntil   time.Time
-	// rebuiltIncarnation is that of the last rebuild that has ended according to the rosters, or nil if a node may have dropped it.
+	// rebuiltIncarnation is that of the last rebuild that has ended according to the rosters, or nil outside of a rebuild.
 	rebuiltIncarnation *uint64
+	// mayHaveDroppedIncarnation means that v0.6.0 may have dropped a higher one.
+	mayHaveDroppedIncarnation bool
 	// mayLackRosters means that a later rebuild may have ended, of which only unread nodes and lost disks know.
 	mayLackRosters bool
 }
@@ -114,13 +116,20 @@ func (p *videoPlanner) findTakedown(state *catalog.VideoState, evidence *videoEv
 	if p.rebuiltIncarnation == nil {
 		return nil
 	}
-	takedown := evidence.takedowns[*p.rebuiltIncarnation]
+	var takedown *catalog.Takedown
+	after := *p.rebuiltIncarnation
+	for key, marked := range evidence.takedowns {
+		isPending := key.hasReservedIncarnations && key.after >= *p.rebuiltIncarnation || key.after == *p.rebuiltIncarnation && !p.mayHaveDroppedIncarnation
+		if isPending {
+			takedown, after = &catalog.Takedown{NeedsNotices: marked.NeedsNotices || takedown != nil && takedown.NeedsNotices}, max(after, key.after)
+		}
+	}
 	if takedown == nil || !p.mayLackRosters {
 		return takedown
 	}
 	// Every upload after the takedown is of a higher incarnation, so each version needs a marker that is not.
 	for _, version := range evidence.versions {
-		if version.firstIncarnation > *p.rebuiltIncarnation && (version.record != nil || !version.isDeleted()) {
+		if version.firstIncarnation > after && (version.record != nil || !version.isDeleted()) {
 			return nil
 		}
 	}
@@ -144,22 +153,26 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		// A version that was removed without a successor was deleted.
 		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
 	}
+	var takenDown *mergedVersion // the version that a delete during a rebuild has found current
 	for _, merged := range versions {
 		merged.reorderedRecord = nil // A rejected transaction repeats the plan.
 		switch {
 		case merged.isRemoved:
 			p.planRemoval(&recovery, merged)
 			needsNotice := state.Takedown != nil && state.Takedown.NeedsNotices || merged.order <= evidence.takedownOrder
-			if record := merged.getRecord(); needsNotice && merged == newest && record != nil {
-				if notice := catalog.NewMarkerNotice(catalog.EventVideoDeleted, record, 0); evidence.notices[notice.ID].ID == 0 {
-					recovery.Notices = append(recovery.Notices, *notice)
-				}
+			if needsNotice && merged.getRecord() != nil && (takenDown == nil || merged.order > takenDown.order) {
+				takenDown = merged
 			}
 		case merged == newest:
 		case hasNewest:
 			p.planRecord(&recovery, merged, false, getRaisedOrder(merged, versions, newest.getRecord().FirstCreatedAt))
 		case merged.stored != nil:
 			p.planRecord(&recovery, merged, merged.stored.ExpiresAt.IsZero(), 0)
+		}
+	}
+	if takenDown != nil {
+		if notice := catalog.NewMarkerNotice(catalog.EventVideoDeleted, takenDown.getRecord(), 0); evidence.notices[notice.ID].ID == 0 {
+			recovery.Notices = append(recovery.Notices, *notice)
 		}
 	}
 	for _, notice := range evidence.notices {

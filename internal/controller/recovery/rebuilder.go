@@ -137,8 +137,8 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if last := findLastIncarnation(r.surveys); last > r.Catalog.Fence.Incarnation {
 		return r.beginIncarnationAfter(ctx, last)
 	}
-	if covered.rebuiltIncarnation == r.Catalog.Fence.Incarnation && state.HasPendingPartitions() {
-		return r.restartRestoredRebuild(ctx)
+	if max(covered.rebuiltIncarnation, covered.reservedIncarnation) == r.Catalog.Fence.Incarnation && state.HasPendingPartitions() {
+		return r.restartRebuild(ctx)
 	}
 	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
 	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {
@@ -166,6 +166,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	err = pass.run(passContext, state.AppliedPartitionCount, state.PartitionCount)
 	maps.DeleteFunc(r.surveys, func(id video.NodeID, _ *nodeSurvey) bool { return covered.surveys[id] == nil }) // The pass has dropped those that failed.
 	if err != nil {
+		return err
+	}
+	if err := r.reserveIncarnation(ctx, covered); err != nil {
 		return err
 	}
 	r.retireAbsentNodes(view, covered)
@@ -198,9 +201,8 @@ func (r *Rebuilder) beginIncarnationAfter(ctx context.Context, last uint64) erro
 	return r.Catalog.BeginIncarnationAfter(ctx, last)
 }
 
-// restartRestoredRebuild is for a catalog that was restored from a snapshot of a rebuild which has ended since.
-// Uploads may have followed the snapshot's takedowns, and writes its applied partitions.
-func (r *Rebuilder) restartRestoredRebuild(ctx context.Context) error {
+// restartRebuild is for an incarnation that the rebuild of a lost catalog has used too.
+func (r *Rebuilder) restartRebuild(ctx context.Context) error {
 	// A successor of this controller may have ended the pass during the surveys.
 	state, err := r.Catalog.GetRebuildState(ctx)
 	if err != nil || !state.HasPendingPartitions() || state.Incarnation > r.Catalog.Fence.Incarnation {
@@ -245,6 +247,15 @@ func (r *Rebuilder) storeRetiredNodes(ctx context.Context, covered *coverage) er
 	return r.Catalog.SetRetiredNodes(ctx, covered.retired, func(id video.NodeID) bool { return r.Fleet.GetView().Get(id).IsUp() })
 }
 
+// reserveIncarnation makes every later rebuild exceed this one's incarnation, whatever the clock of its command says,
+// before any node can report it as that of a rebuild that has ended.
+func (r *Rebuilder) reserveIncarnation(ctx context.Context, covered *coverage) error {
+	roster := covered.newRoster(covered.discardedLogs, covered.rebuiltIncarnation)
+	roster.ReservedIncarnation = r.Catalog.Fence.Incarnation
+	_, err := r.sendRosters(ctx, covered, roster)
+	return err
+}
+
 // publishRoster tells every later rebuild which nodes to wait for and which logs to ignore,
 // before a client can see the outcome of this one.
 func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error {
@@ -252,21 +263,28 @@ func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error 
 	if err != nil {
 		return err
 	}
-	roster := cluster.Roster{
-		Names: covered.expected, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit, Retired: covered.retired,
-		DiscardedLogs: state.DiscardedLogs, RebuiltIncarnation: &r.Catalog.Fence.Incarnation,
+	roster := covered.newRoster(state.DiscardedLogs, r.Catalog.Fence.Incarnation)
+	if hasQuorum, err := r.sendRosters(ctx, covered, roster); !hasQuorum || len(roster.Names) < video.TotalFragments {
+		return err
 	}
-	for id := range covered.expected {
-		roster.LastNodeID = max(roster.LastNodeID, id)
+	return r.Catalog.SetRosterLimit(ctx, catalog.RosterLimit(roster.LastNodeID))
+}
+
+func (c *coverage) newRoster(discardedLogs cluster.DiscardedLogs, rebuiltIncarnation uint64) cluster.Roster {
+	return cluster.Roster{
+		Names: c.expected, LastNodeID: slices.Max(slices.AppendSeq([]video.NodeID{c.lastNodeID}, maps.Keys(c.expected))), Limit: c.rosterLimit,
+		Retired: c.retired, DiscardedLogs: discardedLogs, RebuiltIncarnation: &rebuiltIncarnation,
 	}
+}
+
+// sendRosters tolerates the lack of a quorum if too few nodes remain, or if later rebuilds need not ignore any log.
+func (r *Rebuilder) sendRosters(ctx context.Context, covered *coverage, roster cluster.Roster) (hasQuorum bool, err error) {
 	failures := forEachNode(covered.surveys, func(id video.NodeID, _ *nodeSurvey) error {
 		return sendRoster(ctx, r.Fleet, id, roster, id <= covered.lastNodeID) // A node that no roster has listed has lost none.
 	})
-	switch err := checkQuorum(slices.Collect(maps.Keys(covered.surveys)), failures); {
-	case err != nil && len(failures) > 0 && len(state.DiscardedLogs)+len(state.LostNodes) > 0:
-		return fmt.Errorf("write the roster: %w", err)
-	case err != nil || len(roster.Names) < video.TotalFragments:
-		return nil
+	err = checkQuorum(slices.Collect(maps.Keys(covered.surveys)), failures)
+	if err != nil && len(failures) > 0 && len(roster.DiscardedLogs)+len(covered.lost) > 0 {
+		return false, fmt.Errorf("write the roster: %w", err)
 	}
-	return r.Catalog.SetRosterLimit(ctx, catalog.RosterLimit(roster.LastNodeID))
+	return err == nil, nil
 }

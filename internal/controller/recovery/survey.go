@@ -71,7 +71,7 @@ func selectFullyReadNodes(surveys map[video.NodeID]*nodeSurvey) map[video.NodeID
 
 func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 	for _, survey := range surveys {
-		last = max(last, survey.lastIncarnation, survey.roster.GetRebuiltIncarnation(), survey.roster.DiscardedLogs.GetLastIncarnation())
+		last = max(last, survey.lastIncarnation, survey.roster.GetRebuiltIncarnation(), survey.roster.ReservedIncarnation, survey.roster.DiscardedLogs.GetLastIncarnation())
 	}
 	return last
 }
@@ -95,9 +95,9 @@ type coverage struct {
 	rosterLimit video.NodeID
 	// discardedLogs are those of earlier rebuilds.
 	discardedLogs cluster.DiscardedLogs
-	// rebuiltIncarnation is the highest RebuiltIncarnation of any roster.
-	rebuiltIncarnation uint64
-	// hasEarlierRelease means that a node runs v0.6.0, or has since its last roster, and so may have dropped a higher one.
+	// rebuiltIncarnation and reservedIncarnation are the highest of any roster.
+	rebuiltIncarnation, reservedIncarnation uint64
+	// hasEarlierRelease means that a node has run v0.6.0 since its last roster, and so may have dropped a higher one.
 	hasEarlierRelease bool
 }
 
@@ -137,12 +137,12 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, ret
 		others[node.ID] = node.Name
 	}
 	result := &coverage{
-		surveys: surveys, retired: retired,
+		surveys: surveys, retired: retired, reservedIncarnation: roster.ReservedIncarnation,
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
 		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.GetRebuiltIncarnation(),
 	}
 	for _, survey := range surveys {
-		result.hasEarlierRelease = result.hasEarlierRelease || survey.roster.RebuiltIncarnation == nil || survey.mayHaveOutdatedRoster
+		result.hasEarlierRelease = result.hasEarlierRelease || survey.mayHaveOutdatedRoster
 	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {

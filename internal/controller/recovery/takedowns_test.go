@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
@@ -75,37 +77,6 @@ func TestAppliedTakedownDeletesNoLaterUploadAfterTheLossOfAllRosters(t *testing.
 		f.recoverWithoutNodes(0, 0)
 		f.requireCurrent(later)
 	})
-}
-
-func TestAppliedTakedownDeletesNoLaterUploadAfterADowngrade(t *testing.T) {
-	t.Parallel()
-	for _, isUpgradedAgain := range []bool{false, true} {
-		t.Run(fmt.Sprint("isUpgradedAgain=", isUpgradedAgain), func(t *testing.T) {
-			runWithFixture(t, func(f *fixture) {
-				f.publishMarkers()
-				f.replaceCatalog(nil)
-				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
-				require.Nil(f, f.runRebuilder())
-				later := f.uploadVideo("pilot", 1, 0)
-				for _, node := range f.nodes {
-					node.isEarlierRelease.Store(!isUpgradedAgain)
-					require.NoError(f, markerlog.New(node.directory).UpdateRoster(f.Context(), func(stored cluster.Roster) cluster.Roster {
-						return cluster.Roster{Names: stored.Names, LastNodeID: stored.LastNodeID}
-					}))
-				}
-				f.nodes[markers.NewRing(f.registered).ListWitnesses("pilot")[0]].isEarlierRelease.Store(false)
-				if isUpgradedAgain { // after a restore by v0.6.0, whose RebuildState has no Incarnation
-					f.replaceCatalog(f.writeBackup())
-					leadership := f.electController()
-					require.NoError(f, leadership.UpdateRebuildState(f.Context(), func(state *catalog.RebuildState) { state.Incarnation = 0 }))
-					require.NoError(f, leadership.CompleteRebuild(f.Context(), nil, 0))
-					f.publishMarkers()
-				}
-				f.recoverWithoutNodes(0, 0)
-				f.requireCurrent(later)
-			})
-		})
-	}
 }
 
 // deleteDuringRebuildAfterClockStep uploads "pilot" to nodes 10 to 21, and deletes it with an order that is an hour lower.
@@ -172,11 +143,12 @@ func TestTakedownDeletesNoLaterUploadOfAnEarlierRelease(t *testing.T) {
 					log := markerlog.New(node.directory)
 					var laterMarkers []video.Marker
 					require.NoError(f, log.Compact(f.Context(), time.Now(), func(marker *video.Marker) bool {
+						marker.HasReservedIncarnations = false // v0.7.0 has written the takedown.
 						if marker.Key.Version == later.Version {
 							marker.Incarnation = nil
-							laterMarkers = append(laterMarkers, *marker)
 						}
-						return marker.Key.Version == later.Version
+						laterMarkers = append(laterMarkers, *marker)
+						return true
 					}))
 					_, err := log.Append(f.Context(), laterMarkers)
 					require.NoError(f, err)
@@ -203,5 +175,86 @@ func TestDeleteBetweenTwoLossesSurvivesAClockStepAndMarkersFromBeforeAnUpgrade(t
 		f.deleteDuringRebuildAfterClockStep()
 		f.recoverWithLostNodes(5)
 		require.Equal(f, "absent", f.describeVideo("pilot"))
+	})
+}
+
+func TestDeleteBetweenTwoLossesSurvivesAClockStep(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*fixture){
+		"NoRoster": func(*fixture) {},
+		"RostersAndMarkersOfAnEarlierRelease": func(f *fixture) {
+			f.publishMarkers()
+			for _, node := range f.nodes {
+				log := markerlog.New(node.directory)
+				_, err := log.Append(f.Context(), []video.Marker{{VideoID: "other", IsDeleted: true, CommitOrder: 1}})
+				require.NoError(f, err)
+				require.NoError(f, log.UpdateRoster(f.Context(), func(stored cluster.Roster) cluster.Roster {
+					return cluster.Roster{Names: stored.Names, LastNodeID: stored.LastNodeID}
+				}))
+			}
+		},
+		"IncarnationFromAClockThatWasAhead": func(f *fixture) {
+			f.publishMarkers()
+			require.NoError(f, f.catalog.BeginIncarnationAfter(f.Context(), uint64(time.Now().Add(time.Hour).Unix())))
+			require.Nil(f, f.runRebuilder())
+		},
+		"WitnessesThatMissedTheLastRebuild": func(f *fixture) {
+			f.publishMarkers()
+			f.setUpNodes(f.listOtherNodes(markers.NewRing(f.registered).ListWitnesses("pilot")[:markers.MaxUnreadNodes]))
+			f.recoverCatalog(nil)
+			time.Sleep(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				prepare(f)
+				f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+				f.uploadVideo("pilot", 10, time.Hour)
+				if name == "NoRoster" { // A write needs the roster limit of one holder.
+					for _, node := range f.nodes {
+						_, err := node.WriteRoster(f.Context(), &cluster.Roster{Limit: nodeCount})
+						require.NoError(f, err)
+					}
+				}
+				f.setDownNodes(0, 0)
+				f.replaceCatalog(nil)
+				f.setUpNodes(markers.NewRing(f.registered).ListWitnesses("pilot")[:markers.MaxUnreadNodes+1])
+				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+				f.recoverWithoutNodes(0, 0)
+				require.Equal(f, "absent", f.describeVideo("pilot"))
+				later := f.uploadVideo("pilot", 1, 0)
+				f.recoverWithoutNodes(0, 0)
+				f.requireCurrent(later)
+			})
+		})
+	}
+}
+
+// The end of the first rebuild reaches only nodes 1 to 4, which the second one does not read.
+func TestTakedownAfterAPartlyPublishedRebuildDeletesNoLaterUpload(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.onRoster = func(id video.NodeID, roster *cluster.Roster) error {
+			if id > markers.MaxUnreadNodes && roster.GetRebuiltIncarnation() > 0 {
+				return errors.New("the controller has stopped")
+			}
+			return nil
+		}
+		require.NoError(f, f.catalog.BeginIncarnationAfter(f.Context(), uint64(time.Now().Add(25*time.Hour).Unix())))
+		f.runRebuilder()
+		f.onRoster = nil
+		f.setDownNodes(5, nodeCount)
+		f.replaceCatalog(nil)
+		for _, node := range f.registered[:markers.MaxUnreadNodes] { // The delete's first round has reached a fifth node.
+			after := markerlog.New(f.nodes[node.ID].directory).ReadRoster().RebuiltIncarnation
+			marker := video.Marker{VideoID: "pilot", IsDeleted: true, CommitOrder: 1, TakedownAfter: after, HasReservedIncarnations: true}
+			_, err := f.nodes[node.ID].WriteMarkers(f.Context(), &control.WriteMarkersRequest{Markers: []video.Marker{marker}, Incarnation: after})
+			require.NoError(f, err)
+		}
+		f.recoverWithoutNodes(1, 4)
+		later := f.uploadVideo("pilot", 5, 0)
+		f.recoverWithoutNodes(0, 0)
+		f.requireCurrent(later)
 	})
 }

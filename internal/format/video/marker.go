@@ -46,6 +46,11 @@ type Marker struct {
 	Request *UsedRequest `cbor:"16,keyasint,omitempty"`
 	// DenyList is the whole list of VideoID after a change.
 	DenyList *DenyList `cbor:"17,keyasint,omitempty"`
+	// HasReservedIncarnations, with TakedownAfter, means that every later rebuild leaves a higher incarnation in the rosters.
+	// After a marker of v0.7.0, a downgrade may have dropped that.
+	HasReservedIncarnations bool `cbor:"30,keyasint,omitempty"`
+	// IsMove, which only a log has, means that Record repeats the homes after a move. The next such marker of Key supersedes it.
+	IsMove bool `cbor:"31,keyasint,omitempty"`
 }
 
 // UsedRequest identifies a request whose further attempts must have no effect.

@@ -26,6 +26,10 @@ const (
 
 // Writer is safe for concurrent use.
 type Writer struct {
+	// ListRetiredNodes and Now, which returns the cluster's time, may be replaced before the first Write.
+	ListRetiredNodes func(context.Context) (cluster.RetiredNodes, error)
+	Now              func() time.Time
+
 	client *http.Client
 	nodes  atomic.Pointer[nodeTable]
 }
@@ -38,11 +42,13 @@ type nodeTable struct {
 	unlisted    []video.NodeID
 	retired     []video.NodeID
 	addresses   map[video.NodeID]string
+	// allRetired is nil until a removal has needed it. Each retirement replaces the table.
+	allRetired atomic.Pointer[cluster.RetiredNodes]
 }
 
 // NewWriter returns a Writer for the registered nodes.
 func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
-	writer := &Writer{client: client}
+	writer := &Writer{client: client, Now: time.Now, ListRetiredNodes: func(context.Context) (cluster.RetiredNodes, error) { return nil, nil }}
 	writer.SetNodes(nodes)
 	return writer
 }
@@ -50,6 +56,7 @@ func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
 // Attach makes the writes of store send markers. The caller passes each change of the registry to SetNodes.
 func Attach(store *catalog.Catalog, client *http.Client) *Writer {
 	writer := NewWriter(client, nil)
+	writer.ListRetiredNodes, writer.Now = store.ListRetiredNodes, store.Now
 	store.SetMarkerWriter(writer.Write)
 	return writer
 }
@@ -113,7 +120,11 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
-		return write.writeToRange(ctx)
+		leased, err := w.listLeasedNodes(ctx, write.nodeTable)
+		if err != nil {
+			return fmt.Errorf("%w (video %q): %w", catalog.ErrTooFewInRange, batch.VideoID, err)
+		}
+		return write.writeToRange(ctx, leased)
 	}
 	return nil
 }
@@ -147,23 +158,21 @@ func (w *quorumWrite) recordResult(result nodeResult) {
 	}
 }
 
-func (w *quorumWrite) getRosterLimit() (limit catalog.RosterLimit, needsLimit bool) {
-	limit, needsLimit = w.RosterLimit, w.needsRosterLimit()
+func (w *quorumWrite) getRosterLimit() catalog.RosterLimit {
+	limit := w.RosterLimit
 	for _, result := range w.stored {
 		if reported := result.response.RosterLimit; reported != nil {
 			limit = max(limit, catalog.RosterLimit(*reported))
-		} else {
-			needsLimit = false // A node of v0.6.0 reports none.
 		}
 	}
-	return limit, needsLimit
+	return limit
 }
 
 // countHolders counts the nodes with the markers for which a rebuild would wait.
 func (w *quorumWrite) countHolders() (count int) {
-	limit, needsLimit := w.getRosterLimit()
+	limit := w.getRosterLimit()
 	for _, result := range w.stored {
-		if limit.Includes(result.node) && (limit > 0 || !needsLimit) && !slices.Contains(w.unlisted, result.node) {
+		if limit.Includes(result.node) && (limit > 0 || !w.needsRosterLimit()) && !slices.Contains(w.unlisted, result.node) {
 			count++
 		}
 	}
@@ -180,14 +189,12 @@ func (w *quorumWrite) countHomeHolders() (count int) {
 	return count
 }
 
-// getRebuiltIncarnation returns the highest value that more than MaxUnreadNodes nodes have reached. So many must have answered.
-func (w *quorumWrite) getRebuiltIncarnation() uint64 {
-	var reported []uint64
+// getRebuiltIncarnation returns the highest reported value. A rebuild has reserved it on a quorum, so every later one exceeds it.
+func (w *quorumWrite) getRebuiltIncarnation() (incarnation uint64) {
 	for _, result := range w.stored {
-		reported = append(reported, result.response.RebuiltIncarnation)
+		incarnation = max(incarnation, result.response.RebuiltIncarnation)
 	}
-	slices.Sort(reported)
-	return reported[len(reported)-1-MaxUnreadNodes]
+	return incarnation
 }
 
 func (w *quorumWrite) callFurtherNodes(ctx context.Context, count int) {

@@ -45,11 +45,15 @@ func IsRemoved(node *cluster.Node) bool {
 }
 
 // ListRange returns the nodes of partition. Those above limit displace no others, because a gateway may not learn of them.
-func (r RemovalRing) ListRange(partition int, limit catalog.RosterLimit) (nodes []video.NodeID) {
+func (r RemovalRing) ListRange(partition int, limit catalog.RosterLimit) []video.NodeID {
+	return r.listRange(partition, limit.Includes)
+}
+
+func (r RemovalRing) listRange(partition int, displacesOthers func(video.NodeID) bool) (nodes []video.NodeID) {
 	first := r.points.findIndex(uint64(partition) * partitionLength)
 	for includedCount := 0; includedCount < rangeNodeCount && len(nodes) < len(r.points); {
 		node := r.points[(first+len(nodes))%len(r.points)].node
-		if nodes = append(nodes, node); limit.Includes(node) {
+		if nodes = append(nodes, node); displacesOthers(node) {
 			includedCount++
 		}
 	}
@@ -66,9 +70,33 @@ func (r RemovalRing) HasQuorumInEveryRange(limit catalog.RosterLimit, isHolder f
 	return true
 }
 
+// listLeasedNodes returns the retired nodes whose answers a gateway with an outdated registry may still count.
+func (w *Writer) listLeasedNodes(ctx context.Context, table *nodeTable) (leased map[video.NodeID]bool, err error) {
+	if table.allRetired.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+		defer cancel()
+		retired, err := w.ListRetiredNodes(ctx)
+		if err != nil {
+			return nil, err
+		}
+		table.allRetired.Store(&retired)
+	}
+	leased = map[video.NodeID]bool{}
+	for id, node := range *table.allRetired.Load() {
+		if _, isRegistered := table.addresses[id]; node.MayAnswer && !isRegistered && w.Now().Before(time.Unix(node.RetiredAt, 0).Add(RetirementDelay)) {
+			leased[id] = true
+		}
+	}
+	return leased, nil
+}
+
 // listRange includes the nodes that only a roster names, because a catalog that is being rebuilt may lack any number.
-func (w *quorumWrite) listRange() []video.NodeID {
+// The leased nodes displace no others.
+func (w *quorumWrite) listRange(leased map[video.NodeID]bool) []video.NodeID {
 	ring, unregistered := w.removalRing, map[video.NodeID]cluster.Node{}
+	for id := range leased {
+		unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
+	}
 	for _, result := range w.stored {
 		for _, id := range result.response.RosterNodes {
 			if _, isRegistered := w.addresses[id]; !isRegistered {
@@ -79,14 +107,14 @@ func (w *quorumWrite) listRange() []video.NodeID {
 	if len(unregistered) > 0 {
 		ring = NewRemovalRing(slices.AppendSeq(slices.Clone(w.registered), maps.Values(unregistered)))
 	}
-	limit, _ := w.getRosterLimit()
-	return ring.ListRange(GetPartition(w.VideoID), limit)
+	limit := w.getRosterLimit()
+	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool { return limit.Includes(id) && !leased[id] })
 }
 
 // writeToRange stores the markers on all but maxMissedNodes nodes of the video's range.
-func (w *quorumWrite) writeToRange(ctx context.Context) error {
+func (w *quorumWrite) writeToRange(ctx context.Context, leased map[video.NodeID]bool) error {
 	hedge, timeout := time.After(hedgeInterval), time.After(writeTimeout)
-	for missed, spareCount := w.listRange(), MaxUnreadNodes; ; {
+	for missed, spareCount := w.listRange(leased), MaxUnreadNodes; ; {
 		missed = slices.DeleteFunc(missed, func(node video.NodeID) bool {
 			return slices.ContainsFunc(w.stored, func(result nodeResult) bool { return result.node == node })
 		})
@@ -99,7 +127,7 @@ func (w *quorumWrite) writeToRange(ctx context.Context) error {
 			}
 		}
 		if w.pendingCount == 0 || timeout == nil {
-			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed)", catalog.ErrTooFewInRange, len(missed), w.VideoID, maxMissedNodes)
+			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)", catalog.ErrTooFewInRange, len(missed), w.VideoID, maxMissedNodes, RetirementDelay)
 		}
 		select {
 		case result := <-w.results:

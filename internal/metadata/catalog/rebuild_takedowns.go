@@ -58,17 +58,14 @@ func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, s
 	if err := c.writeMarkers(ctx, batch); err != nil {
 		return err
 	}
-	isPassPending := func(rebuild *RebuildState) bool { // A restored snapshot may have the state of a pass that has ended.
-		return rebuild.HasPendingPartitions() && rebuild.Incarnation > *batch.RebuiltIncarnation
-	}
 	// These checks follow the nodes' answers, so every upload after the takedown is of a higher incarnation than they reported.
-	if _, isPending, err := c.readRebuildPhase(ctx, state.ID, isPassPending); err != nil || !isPending {
+	if _, isPending, err := c.readRebuildPhase(ctx, state.ID, (*RebuildState).HasPendingPartitions); err != nil || !isPending {
 		return err
 	} else if err := c.getShard(state.ID).checkHistory(ctx, getHistory(ctx)); err != nil {
 		return err
 	}
 	marker := state.NewDeletionMarker(state.DeletionOrder)
-	marker.TakedownAfter = batch.RebuiltIncarnation
+	marker.TakedownAfter, marker.HasReservedIncarnations = batch.RebuiltIncarnation, true
 	return c.writeMarkers(ctx, MarkerBatch{VideoID: state.ID, Markers: []video.Marker{marker}})
 }
 

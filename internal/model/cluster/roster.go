@@ -24,11 +24,15 @@ type Roster struct {
 	AwaitsMarkers bool `cbor:",omitempty"`
 	// DiskCount, which only a disk's roster has, is the number of data directories of its node.
 	DiskCount int `cbor:",omitempty"`
+	// HasSizeFile, which only a disk's roster has, means that the size file of its marker log must exist.
+	HasSizeFile bool `cbor:",omitempty"`
 	// DiscardedLogs only grows.
 	DiscardedLogs DiscardedLogs `cbor:",omitempty"`
 	// RebuiltIncarnation is the highest incarnation whose rebuild has applied all partitions, or 0. No upload is from a later one.
 	// v0.6.0 omits it.
 	RebuiltIncarnation *uint64 `cbor:",omitempty"`
+	// ReservedIncarnation is the highest that a rebuild has announced as the next RebuiltIncarnation. Every later rebuild exceeds it.
+	ReservedIncarnation uint64 `cbor:",omitempty"`
 }
 
 // GetRebuiltIncarnation returns 0 for a roster without one.
@@ -43,6 +47,7 @@ func (r *Roster) Add(other Roster) {
 	r.LastNodeID, r.Limit = max(r.LastNodeID, other.LastNodeID), max(r.Limit, other.Limit)
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
+	r.ReservedIncarnation = max(r.ReservedIncarnation, other.ReservedIncarnation)
 	r.AddRetired(other.Retired, other.GetRebuiltIncarnation())
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// The storage procedures that make lost records recoverable. A node of v0.5.0 answers WriteRoster with CodeUnimplemented.
+// The storage procedures that make lost records recoverable.
 const (
 	WriteMarkers Procedure[WriteMarkersRequest, WriteMarkersResult] = "/vodstore.v1.Storage/WriteMarkers"
 	ListMarkers  Procedure[ListMarkersRequest, MarkerList]          = "/vodstore.v1.Storage/ListMarkers"
@@ -21,14 +21,14 @@ const RequestAudit Procedure[Empty, Empty] = "/vodstore.v1.Controller/RequestAud
 // WriteMarkersRequest appends markers to the node's logs.
 type WriteMarkersRequest struct {
 	Markers []video.Marker
-	// Incarnation is that in which the write began, or in which the markers were read from the catalog. Earlier releases may omit it.
+	// Incarnation is that in which the write began, or in which the markers were read from the catalog.
 	Incarnation                               *uint64
 	NeedsRosterLimit, NeedsRebuiltIncarnation bool
 	// IsRepeated keeps the markers, which may be of any age, out of ListRemovals.
 	IsRepeated bool `cbor:",omitempty"`
 }
 
-// WriteMarkersResult has only the fields that the request needs, and none from v0.6.0.
+// WriteMarkersResult has only the fields that the request needs.
 type WriteMarkersResult struct {
 	// RosterLimit is the Limit of the node's roster, or else its LastNodeID.
 	RosterLimit *video.NodeID `cbor:",omitempty"`
@@ -43,8 +43,7 @@ type WriteMarkersResult struct {
 type ListMarkersRequest struct {
 	Partition, PartitionCount, Offset int
 	// Requests with one nonzero SnapshotID may be answered from one reading of the logs.
-	SnapshotID uint64
-	// AcceptsPacked is unknown to v0.5.0.
+	SnapshotID    uint64
 	AcceptsPacked bool
 	// DiscardedLogs are those of this node. Their markers are listed only beside a stored copy, with IsDiscarded.
 	DiscardedLogs cluster.DiscardedLogs
@@ -69,18 +68,7 @@ type MarkerList struct {
 	MayHaveOutdatedRoster bool `cbor:",omitempty"`
 }
 
-// Pack moves the markers of a node of v0.5.0 to the packed fields.
-func (l *MarkerList) Pack() {
-	for index := range l.Stored {
-		l.PackedStored = l.Stored[index].AppendPacked(l.PackedStored)
-	}
-	for index := range l.Absent {
-		l.PackedAbsent = l.Absent[index].AppendPacked(l.PackedAbsent)
-	}
-	l.Stored, l.Absent = nil, nil
-}
-
-// Unpack is the inverse of Pack, for a controller of v0.5.0.
+// Unpack moves the markers from the packed fields to the lists.
 func (l *MarkerList) Unpack() (err error) {
 	if l.Stored, err = video.UnpackMarkers(l.PackedStored); err == nil {
 		l.Absent, err = video.UnpackMarkers(l.PackedAbsent)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,9 +29,12 @@ type Log struct {
 	path, sizePath string
 	// The locks are semaphores, so that callers stop waiting for a hung disk. syncLock guards each SyncGroup.
 	writeLock, syncLock *semaphore.Weighted
+	sizeMutex           sync.Mutex // keeps a read of the size file from overlapping a write
 	unsynced            atomic.Pointer[SyncGroup]
 	// writtenSize is the size of the file after the last append or compaction.
 	writtenSize atomic.Int64
+	// isLossRecorded means that an append since the last sync has written a damage marker, which replaces the size file's evidence.
+	isLossRecorded atomic.Bool
 }
 
 // New returns the log of a data directory.
@@ -69,11 +73,13 @@ func (l *Log) writeLines(file *os.File, lines []byte, writtenAt int64) error {
 	if err != nil {
 		return err
 	}
-	if info.Size() < l.readSyncedSize() {
+	isTruncated := info.Size() < l.readSyncedPrefix().size
+	if isTruncated {
 		lines = append(appendLine(nil, &video.Marker{WrittenAt: writtenAt}), lines...)
 	}
 	if _, err = file.Write(lines); err == nil {
 		l.writtenSize.Store(info.Size() + int64(len(lines)))
+		l.isLossRecorded.CompareAndSwap(false, isTruncated)
 	}
 	return err
 }
@@ -127,9 +133,9 @@ func isDamageMarker(marker *video.Marker) bool {
 func (l *Log) readFile(ctx context.Context, read func(file io.Reader, size int64, hasLostLines bool) error) error {
 	var file *os.File
 	var info fs.FileInfo
-	var syncedSize int64
+	var synced syncedPrefix
 	err := l.runLocked(ctx, func() (err error) {
-		syncedSize = l.readSyncedSize()
+		synced = l.readSyncedPrefix()
 		if file, err = os.Open(l.path); err == nil {
 			info, err = file.Stat()
 		}
@@ -139,11 +145,15 @@ func (l *Log) readFile(ctx context.Context, read func(file io.Reader, size int64
 		defer file.Close()
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return read(strings.NewReader(""), 0, syncedSize > 0)
+		return read(strings.NewReader(""), 0, synced.size > 0)
 	} else if err != nil {
 		return err
 	}
-	return read(file, info.Size(), info.Size() < syncedSize)
+	isIntact, err := synced.isPrefixOf(file, info.Size())
+	if err != nil {
+		return err
+	}
+	return read(file, info.Size(), !isIntact)
 }
 
 // Compact atomically removes repeated markers, and those for which isObsolete is true. It replaces damaged lines by one
@@ -157,7 +167,7 @@ func (l *Log) Compact(ctx context.Context, now time.Time, isObsolete func(*video
 		if isDamaged || hasLostLines {
 			lines = appendLine(lines, &video.Marker{WrittenAt: now.Unix()})
 		}
-		if err != nil || int64(len(lines)) == size {
+		if err != nil || int64(len(lines)) == size && !hasLostLines {
 			return err
 		}
 		return l.replaceFile(ctx, lines, source)
@@ -185,7 +195,7 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source io.Reader) e
 		if err != nil {
 			return err
 		}
-		if err := l.removeSyncedSize(); err != nil {
+		if err := l.resetSyncedPrefix(); err != nil {
 			return err
 		}
 		if err := target.CloseAtomicallyReplace(); err != nil {
@@ -196,18 +206,21 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source io.Reader) e
 	})
 }
 
-// selectLines returns the latest of each set of equal markers in input, unless it is obsolete.
+// selectLines returns the latest of each set of equal markers in input, unless it is obsolete. The moves of one version count as equal.
 func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []byte, isDamaged bool, err error) {
 	var distinct []*video.Marker
 	byContent := map[xxh3.Uint128]*video.Marker{}
 	isDamaged, err = scanLines(input, func(marker *video.Marker) {
 		content := *marker
-		content.WrittenAt = 0
-		if hash := xxh3.Hash128(appendLine(nil, &content)); byContent[hash] != nil {
-			byContent[hash].WrittenAt = max(byContent[hash].WrittenAt, marker.WrittenAt)
+		if content.WrittenAt = 0; content.IsMove {
+			content.Record, content.CommitOrder, content.Incarnation = nil, 0, nil
+		}
+		hash, latest := xxh3.Hash128(appendLine(nil, &content)), *marker
+		if earlier := byContent[hash]; earlier != nil {
+			latest.WrittenAt = max(latest.WrittenAt, earlier.WrittenAt)
+			*earlier = latest
 		} else {
-			content.WrittenAt = marker.WrittenAt
-			distinct, byContent[hash] = append(distinct, &content), &content
+			distinct, byContent[hash] = append(distinct, &latest), &latest
 		}
 	})
 	for _, marker := range slices.DeleteFunc(distinct, isObsolete) {

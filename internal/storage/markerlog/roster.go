@@ -29,6 +29,7 @@ func (l *Log) UpdateRoster(ctx context.Context, update func(stored cluster.Roste
 	return l.runLocked(ctx, func() error {
 		stored := l.ReadRoster()
 		next := update(stored)
+		next.HasSizeFile = stored.HasSizeFile || l.createSizeFile() == nil
 		if reflect.DeepEqual(stored, next) {
 			return nil
 		}

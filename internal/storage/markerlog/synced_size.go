@@ -3,43 +3,122 @@ package markerlog
 import (
 	"encoding/binary"
 	"errors"
-	"io/fs"
+	"hash/crc32"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
-// sizeFileName stores a lower bound of the log's durable size. A shorter log has lost synced markers.
+// sizeFileName stores a syncedPrefix. A log that does not begin with it has lost synced markers.
 const sizeFileName = "markers.size"
 
-// readSyncedSize returns 0 if the size file is absent or damaged.
-func (l *Log) readSyncedSize() int64 {
-	var size [8]byte
-	if line, err := os.ReadFile(l.sizePath); err != nil || !parseLine(line, nil, &size) {
-		return 0
-	}
-	return int64(binary.LittleEndian.Uint64(size[:]))
+// syncedPrefix describes bytes at the start of the log that are durable.
+type syncedPrefix struct {
+	size int64
+	// checksum is the CRC-32 of the last checkedBytes. v0.7.0 stored neither.
+	checkedBytes int64
+	checksum     uint32
 }
 
-// syncFile makes the log durable, and then records its size. The caller holds syncLock.
+// lostPrefix stands for a size file that has been lost. No log is as long.
+var lostPrefix = syncedPrefix{size: math.MaxInt64}
+
+func (l *Log) readSizeFile() (prefix syncedPrefix, isValid bool) {
+	l.sizeMutex.Lock()
+	defer l.sizeMutex.Unlock()
+	var fields [20]byte
+	line, err := os.ReadFile(l.sizePath)
+	isValid = err == nil && parseLine(line, nil, &fields)
+	return syncedPrefix{int64(binary.LittleEndian.Uint64(fields[:])), int64(binary.LittleEndian.Uint64(fields[8:])), binary.LittleEndian.Uint32(fields[16:])}, isValid
+}
+
+// readSyncedPrefix returns the zero value if the disk has never had a size file.
+func (l *Log) readSyncedPrefix() syncedPrefix {
+	prefix, isValid := l.readSizeFile()
+	if !isValid && l.ReadRoster().HasSizeFile {
+		return lostPrefix
+	}
+	return prefix
+}
+
+// writeSizeFile overwrites the file in place, with a constant length.
+func (l *Log) writeSizeFile(prefix syncedPrefix) error {
+	l.sizeMutex.Lock()
+	defer l.sizeMutex.Unlock()
+	fields := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(prefix.size)), uint64(prefix.checkedBytes))
+	file, err := os.OpenFile(l.sizePath, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	line := appendLine(nil, binary.LittleEndian.AppendUint32(fields, prefix.checksum))
+	_, err = file.Write(line)
+	if info, statErr := file.Stat(); err == nil && statErr == nil && info.Size() > int64(len(line)) {
+		err = file.Truncate(int64(len(line)))
+	}
+	return errors.Join(err, file.Close())
+}
+
+// extend returns the prefix of file that ends at size, which is at least p.size.
+func (p syncedPrefix) extend(file io.ReaderAt, size int64) (syncedPrefix, error) {
+	chunk := make([]byte, min(size-p.size, readBufferBytes))
+	for p.size < size {
+		count, err := file.ReadAt(chunk[:min(size-p.size, readBufferBytes)], p.size)
+		if err != nil {
+			return p, err
+		}
+		p = syncedPrefix{p.size + int64(count), p.checkedBytes + int64(count), crc32.Update(p.checksum, crc32.IEEETable, chunk[:count])}
+	}
+	return p, nil
+}
+
+// isPrefixOf detects damage that looks like a torn append, such as zero bytes up to the end of a line.
+func (p syncedPrefix) isPrefixOf(file io.ReaderAt, size int64) (bool, error) {
+	if size < p.size {
+		return false, nil
+	}
+	actual, err := syncedPrefix{size: p.size - p.checkedBytes}.extend(file, p.size)
+	return actual == p, err
+}
+
+// syncFile makes the log durable, and then records that prefix. The caller holds syncLock.
 func (l *Log) syncFile() error {
-	size := binary.LittleEndian.AppendUint64(nil, uint64(l.writtenSize.Load()))
+	isLossRecorded, size := l.isLossRecorded.Swap(false), l.writtenSize.Load()
+	file, err := os.Open(l.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	if err := fsync.SyncPaths(l.path, filepath.Dir(l.path)); err != nil {
 		return err
 	}
-	// The previous size remains a lower bound, so this overwrite of constant length needs no fsync, and may fail.
-	if file, err := os.OpenFile(l.sizePath, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		defer file.Close()
-		_, _ = file.Write(appendLine(nil, size))
+	prefix := l.readSyncedPrefix()
+	if isLossRecorded {
+		prefix = syncedPrefix{}
+	} else if prefix.size > size {
+		return nil
+	}
+	// The previous prefix remains valid, so this needs no fsync, and may fail.
+	if prefix, err = prefix.extend(file, size); err == nil {
+		_ = l.writeSizeFile(prefix)
 	}
 	return nil
 }
 
-// removeSyncedSize durably allows the log to shrink. The caller holds syncLock.
-func (l *Log) removeSyncedSize() error {
-	if err := os.Remove(l.sizePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// resetSyncedPrefix durably allows the log to be replaced.
+func (l *Log) resetSyncedPrefix() error {
+	if err := l.writeSizeFile(syncedPrefix{}); err != nil {
 		return err
 	}
-	return fsync.SyncPaths(filepath.Dir(l.path))
+	return fsync.SyncPaths(l.sizePath, filepath.Dir(l.path))
+}
+
+// createSizeFile makes a size file durable, so that its absence proves a loss from then on.
+func (l *Log) createSizeFile() error {
+	if _, isValid := l.readSizeFile(); !isValid {
+		return l.resetSyncedPrefix()
+	}
+	return fsync.SyncPaths(l.sizePath, filepath.Dir(l.path))
 }

@@ -88,7 +88,10 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 			isRosterUnconfirmed = isRosterUnconfirmed || *marker.Incarnation > rebuiltIncarnation
 			result.firstIncarnation, result.lastIncarnation = min(result.firstIncarnation, *marker.Incarnation), max(result.lastIncarnation, *marker.Incarnation)
 		}
-		marker.IsDiscarded = request.DiscardedLogs.Contains(marker)
+		marker.IsDiscarded, marker.IsMove = request.DiscardedLogs.Contains(marker), false
+		if marker.TakedownAfter != nil {
+			result.lastIncarnation = max(result.lastIncarnation, *marker.TakedownAfter+1)
+		}
 		if used := marker.Request; used != nil && !marker.IsDiscarded && used.UsedAt >= minRequestTime {
 			result.addMarker(&video.Marker{Key: video.CopyKey{Fragment: video.NoFragment}, VideoID: marker.VideoID, Request: used})
 		}

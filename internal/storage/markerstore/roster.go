@@ -26,6 +26,7 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 			merged := mergeMembership(roster, &stored)
 			merged.LastNodeID, merged.AwaitsMarkers = max(stored.LastNodeID, roster.LastNodeID), roster.AwaitsMarkers && s.mayLackMarkers(&stored)
 			merged.Limit, merged.DiscardedLogs, merged.DiskCount = max(stored.Limit, roster.Limit), stored.DiscardedLogs.Merge(roster.DiscardedLogs), len(s.logs)
+			merged.ReservedIncarnation = max(stored.ReservedIncarnation, roster.ReservedIncarnation)
 			return merged
 		}))
 	}
