@@ -4,9 +4,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,12 +34,15 @@ func (c *storageCommand) Run(ctx context.Context) error {
 }
 
 type storageFormatCommand struct {
-	Directories []string `arg:"" name:"dir" type:"path" help:"The --data-dir of a new disk, which must be mounted. It is created if necessary."`
+	Directories []string `arg:"" name:"dir" help:"The --data-dir of a new disk, which must be mounted. It is created if necessary."`
 }
 
 func (c *storageFormatCommand) Run() error {
+	if slices.Contains(c.Directories, "") {
+		return errors.New("an argument is empty, expected a directory")
+	}
 	for _, directory := range c.Directories {
-		if err := fragmentstore.Format(directory); err != nil {
+		if err := fragmentstore.Format(filepath.Clean(directory)); err != nil {
 			return err
 		}
 		totalBytes, _, err := fragmentstore.OSFileSystem{}.GetSpace(directory)
