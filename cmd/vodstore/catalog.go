@@ -33,10 +33,11 @@ type catalogCommand struct {
 	Restore     catalogRestoreCommand     `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
 	Recover     catalogRecoverCommand     `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
 	Rebuild     catalogRebuildCommand     `cmd:"" help:"Recover lost records from the storage nodes, without a backup."`
-	DeclareLost catalogDeclareLostCommand `cmd:"" help:"Let a rebuild finish without storage nodes that will never return."`
+	DeclareLost catalogDeclareLostCommand `cmd:"" help:"Retire storage nodes for good, so that a rebuild finishes without them."`
 	Ambiguous   catalogAmbiguousCommand   `cmd:"" help:"List the stored versions that have no record and no proof of a commit."`
 	Adopt       catalogAdoptCommand       `cmd:"" help:"Verify ambiguous versions and give them records. The newest version of an ID becomes current."`
 	Purge       catalogPurgeCommand       `cmd:"" help:"Delete the files of ambiguous versions."`
+	Salvage     catalogSalvageCommand     `cmd:"" help:"List the uploads and takedowns that only retired storage nodes know, and apply the selected ones as new writes."`
 }
 
 type catalogFlags struct {
@@ -255,7 +256,7 @@ func (c *catalogDeclareLostCommand) Run(ctx context.Context) error {
 		if err := store.DeclareNodesLost(ctx, c.Nodes); err != nil {
 			return err
 		}
-		fmt.Printf("The rebuild no longer waits for %s.\n", strings.Join(c.Nodes, ", "))
+		fmt.Printf("The rebuild no longer waits for %s. It retires those that still do not answer: if they return, run vodstore catalog salvage.\n", strings.Join(c.Nodes, ", "))
 		return nil
 	})
 }

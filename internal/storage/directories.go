@@ -51,11 +51,12 @@ func (s *server) loadDirectories(ctx context.Context, hasNodeID func() bool) (by
 }
 
 // recordDirectories stores the directories if they have changed, or the catalog has been restored.
+// A retired node stores none, because its name may be that of its replacement.
 func (s *server) recordDirectories(ctx context.Context) error {
 	s.mutex.Lock()
-	incarnation := s.fence.Incarnation
+	incarnation, isRetired := s.fence.Incarnation, s.registration.IsRetired
 	s.mutex.Unlock()
-	if incarnation == s.recordedDirectories.incarnation && maps.Equal(s.store.ListDirectories(), s.recordedDirectories.byPath) {
+	if isRetired || incarnation == s.recordedDirectories.incarnation && maps.Equal(s.store.ListDirectories(), s.recordedDirectories.byPath) {
 		return nil
 	}
 	return s.retryOnCatalog(ctx, func(client *catalog.Catalog) error {

@@ -56,9 +56,11 @@ func (s *server) confirmIncarnation(incarnation uint64) error {
 	return client.ConfirmIncarnation(ctx, incarnation)
 }
 
-// isServedElsewhere reports whether another process answers as the registered node.
+// isServedElsewhere reports whether another process answers as the registration that this one would take.
+// A retired node and its replacement have separate ones.
 func (s *server) isServedElsewhere(ctx context.Context, stored cluster.Node) bool {
-	if stored.ID == 0 || stored.Address == s.Address {
+	id := s.store.GetNodeID()
+	if stored.ID == 0 || stored.Address == s.Address || id != stored.ID && (id != 0 || stored.IsRetired) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
@@ -94,10 +96,10 @@ func (s *server) needsRegistration(ctx context.Context) bool {
 		return false
 	}
 	defer client.Close()
-	stored, err := client.GetNode(ctx, s.Name)
 	s.mutex.Lock()
 	own, incarnation := s.registration, s.fence.Incarnation
 	s.mutex.Unlock()
+	stored, err := client.GetNode(ctx, own.Name) // A retired node may have another name than s.Name.
 	if errors.Is(err, catalog.ErrNotFound) && errors.Is(client.CheckNodeID(ctx, own), catalog.ErrNodeIDInUse) {
 		s.Ready.Store(false)
 		return true

@@ -34,14 +34,15 @@ func (c *Catalog) GetDataDirectories(ctx context.Context, name string) (map[stri
 	return stored.ByPath, nil
 }
 
-// SetDataDirectories stores the directories of a storage node, or returns ErrNotFound if it is not registered.
+// SetDataDirectories stores the directories of a storage node, or returns ErrNotFound if it is not registered under name.
 func (c *Catalog) SetDataDirectories(ctx context.Context, name string, id video.NodeID, byPath map[string]cluster.DataDirectory) error {
 	return c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
-		_, revision, err := c.shards[0].readRawValue(ctx, nodePrefix+name)
+		var registered cluster.Node
+		revision, err := c.shards[0].readValue(ctx, nodePrefix+name, &registered)
 		if err != nil {
 			return nil, err
 		}
-		if revision == 0 { // A restore needs a catalog without any key.
+		if revision == 0 || registered.ID != id { // A restore needs a catalog without any key.
 			return nil, fmt.Errorf("node %q: %w", name, ErrNotFound)
 		}
 		var stored directoriesValue // A full shard would refuse even an equal value.
