@@ -55,8 +55,8 @@ type layout struct {
 	// visitExtents visits the source ranges that playback objects contain. It is nil if the objects
 	// concatenate to the source.
 	visitExtents extentVisitor
-	// inspectSamples, unless nil, completes template from the samples' content, after their first emission.
-	inspectSamples func(template *manifest.Manifest) error
+	// inspectSamples, unless nil, completes template from the content of all samples. It runs beside their first emission.
+	inspectSamples func(ctx context.Context, template *manifest.Manifest) error
 	// startObjects are the objects of a package that players need before segments.
 	startObjects []int
 	// textTracks are not yet renditions. See CompleteTemplate.
@@ -65,6 +65,8 @@ type layout struct {
 	audioIdentities []audioIdentity
 	// remuxer is set for a file that is served as fragmented MP4.
 	remuxer *remuxer
+	// needsRepair is mpegts.Index.NeedsRepair.
+	needsRepair bool
 	// deferredFraming is set for a transport stream whose other fields the first Emit sets.
 	deferredFraming *mpegts.Framing
 }
@@ -82,29 +84,39 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 	if err := a.reserveMemory(int(slices.Max(a.objectSizes))); err != nil {
 		return nil, err
 	}
-	if a.visitExtents == nil {
-		return a.emitRemainingObjects(ctx, output)
+	emitObjects := a.emitRemainingObjects
+	if a.visitExtents != nil {
+		emitObjects = a.emitVerifiedObjects
 	}
-	var emitted *manifest.Manifest
+	if err := emitObjects(ctx, output); err != nil {
+		return nil, err
+	}
+	m := a.template
+	m.Objects, m.Windows = output.objects, output.windows
+	return &m, nil
+}
+
+func (a *Asset) emitVerifiedObjects(ctx context.Context, output *emitter) error {
 	verifier := newVerifier(a)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		emitted, err = a.emitRemainingObjects(ctx, output)
-		return err
-	})
+	group.Go(func() error { return a.emitRemainingObjects(ctx, output) })
 	group.Go(func() error {
 		if err := verifier.verifySource(ctx); err != nil {
 			return fmt.Errorf("verify reassembly: %w", err)
 		}
 		return nil
 	})
+	if a.inspectSamples != nil {
+		group.Go(func() error { return a.inspectSamples(ctx, &a.template) })
+	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	if err := verifier.compareObjects(emitted.Objects); err != nil {
-		return nil, fmt.Errorf("verify reassembly: %w", err)
+	a.inspectSamples, a.Warnings = nil, a.template.Warnings
+	if err := verifier.compareObjects(output.objects); err != nil {
+		return fmt.Errorf("verify reassembly: %w", err)
 	}
-	return emitted, nil
+	return nil
 }
 
 func (a *Asset) reserveMemory(objectBytes int) error {
@@ -118,6 +130,7 @@ func (a *Asset) reserveMemory(objectBytes int) error {
 type emitter struct {
 	consume    func(object []byte) error
 	objects    []manifest.Object
+	windows    []manifest.Window
 	totalBytes int64
 }
 
@@ -129,7 +142,7 @@ func (e *emitter) emitObject(ctx context.Context, object []byte) error {
 	return e.consume(object)
 }
 
-func (a *Asset) emitRemainingObjects(ctx context.Context, output *emitter) (*manifest.Manifest, error) {
+func (a *Asset) emitRemainingObjects(ctx context.Context, output *emitter) error {
 	output.objects = slices.Grow(output.objects, len(a.objectSizes)-len(output.objects))
 	var buffer []byte
 	for index := len(output.objects); index < len(a.objectSizes); index++ {
@@ -138,33 +151,21 @@ func (a *Asset) emitRemainingObjects(ctx context.Context, output *emitter) (*man
 		}
 		object := buffer[:a.objectSizes[index]]
 		if err := a.fillObject(index, object); err != nil {
-			return nil, fmt.Errorf("build object %d: %w", index, err)
+			return fmt.Errorf("build object %d: %w", index, err)
 		}
 		if err := output.emitObject(ctx, object); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if a.inspectSamples != nil {
-		if err := a.inspectSamples(&a.template); err != nil {
-			return nil, err
-		}
-		a.inspectSamples, a.Warnings = nil, a.template.Warnings
-	}
-	m := a.template
-	var err error
 	if a.visitExtents != nil {
-		err = writeRecipes(a.source, a.size, a.visitExtents, func(recipe []byte, length int) error {
-			m.Windows = append(m.Windows, manifest.Window{Object: len(output.objects), Length: length})
+		return writeRecipes(a.source, a.size, a.visitExtents, func(recipe []byte, length int) error {
+			output.windows = append(output.windows, manifest.Window{Object: len(output.objects), Length: length})
 			return output.emitObject(ctx, recipe)
 		})
 	} else if output.totalBytes != a.size {
-		err = fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", output.totalBytes, a.size)
+		return fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", output.totalBytes, a.size)
 	}
-	if err != nil {
-		return nil, err
-	}
-	m.Objects = output.objects
-	return &m, nil
+	return nil
 }
 
 func describeObject(object []byte) manifest.Object {

@@ -100,7 +100,5 @@ func TestGapInEAC3WithADependentSubstreamIsFilled(t *testing.T) {
 	frames := slices.Concat([]byte("\x0b\x77\x00\x3f\x3f\x80"), make([]byte, 122), []byte("\x0b\x77\x40\x3f\x34\x80"), make([]byte, 122))
 	regular := slices.Repeat([]uint32{32}, 10)
 	source := buildFragment(&track.Track{Kind: track.Audio, Codec: "ec-3", Config: []byte{2, 0, 0x20, 0x0f, 2, 2}}, frames, slices.Concat(regular, []uint32{80 * 32}, regular)...)
-	if count := len(storeBytes(t, source).demuxRendition(t, 0).Samples); count < 100 {
-		t.Skipf("known issue dolby_gaps_are_not_filled: %d samples, expected 100", count)
-	}
+	require.Len(t, storeBytes(t, source).demuxRendition(t, 0).Samples, 100)
 }

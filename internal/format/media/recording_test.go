@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -188,9 +187,8 @@ func TestConcatenationPausesBeforeAPictureWithoutAJump(t *testing.T) {
 	const pictureCount, pictureTicks = 12, 45000
 	first := buildStreamWithParameterSetsOnce(buildRecording(0, 94)) // It needs a remux.
 	samples := storeBytes(t, slices.Concat(first, buildRecording(10*pictureTicks, 172))).demuxRendition(t, 0).Samples
-	if samples[pictureCount].Duration != pictureTicks {
-		t.Skip("known issue join_shows_pictures_early: only the audio shows the jump, so the pictures before it are not shifted")
-	}
+	require.Greater(t, samples[pictureCount-1].Duration, uint32(pictureTicks))
+	require.EqualValues(t, pictureTicks, samples[pictureCount].Duration)
 }
 
 func TestLostPacketsGetAWarning(t *testing.T) {
@@ -216,13 +214,9 @@ func TestLostPacketsGetAWarning(t *testing.T) {
 	}
 }
 
-func TestPictureAfterALostKeyframeIsNotServed(t *testing.T) {
-	const keyframeOffset = 8 * 188
-	stream := buildTransportStream(0x1b, 0, 10)
-	asset, err := openBytes(slices.Concat(stream[:keyframeOffset], stream[keyframeOffset+188:]))
-	if err != nil {
-		require.ErrorIs(t, err, ErrInvalid)
-	} else if stored := storeAsset(t, asset); stored.Format == manifest.FormatMPEGTS && bytes.Contains(stored.getResource(t, "0/0.ts"), stream[keyframeOffset+188:][:188]) {
-		t.Skip("known issue lost_packets_stop_browser: a picture is served without the picture that it depends on")
+func TestConcatenationWithAPictureGapNeedsARemux(t *testing.T) {
+	for gapTicks, expectedRenditionCount := range map[int64]int{0: 1, 45000: 2} {
+		source := slices.Concat(buildRecording(0, 94), buildRecording(gapTicks, 102))
+		require.Len(t, storeBytes(t, source).Renditions, expectedRenditionCount, "gapTicks %d", gapTicks)
 	}
 }

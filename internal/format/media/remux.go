@@ -2,6 +2,7 @@ package media
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -118,15 +119,12 @@ func (p *parsedMovie) planRemux(format manifest.Format, originSeconds float64) (
 			result.template.HasDependentSegments = result.template.HasDependentSegments || !video.Samples[current.firstSample].IsSync
 		}
 		movie.WarnAboutSegments(video.Track, video.ToSeconds(longest), result.template.HasDependentSegments)
-		result.inspectSamples = func(template *manifest.Manifest) error {
-			samples := video.OpenSamples(reader)
-			if hasOpenGOP := inspectPictures(samples, video.Track); hasOpenGOP {
-				movie.Warnings = template.Warnings
-				movie.WarnAboutOpenGOP(video.Track)
-				template.HasDependentSegments, template.Warnings = true, movie.Warnings
+		result.inspectSamples = func(ctx context.Context, template *manifest.Manifest) error {
+			if err := video.InspectPictures(ctx, reader); err != nil {
+				return err
 			}
-			template.Renditions[0].Video = describeVideo(video.Track)
-			return samples.Err()
+			declareVideo(template, video.Track)
+			return nil
 		}
 	}
 	result.template.Warnings = movie.Warnings

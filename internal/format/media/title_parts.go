@@ -2,6 +2,7 @@ package media
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -153,7 +154,7 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 	movie, err := parsed.planRemux(manifest.FormatTitle, b.findPartOrigin(file))
 	err = cmp.Or(err, b.reserveSamples(max(countSamples(parsed.served)-unpaddedCount, 0)))
 	if err == nil && movie.inspectSamples != nil {
-		err = movie.inspectSamples(&movie.template)
+		err = movie.inspectSamples(context.Background(), &movie.template)
 	}
 	if err != nil {
 		return err

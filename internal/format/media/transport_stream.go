@@ -23,16 +23,21 @@ func openTransportStream(source io.ReaderAt, size int64, framing mpegts.Framing)
 	if size >= minDeferredScanBytes {
 		return layout{deferredFraming: &framing}, nil
 	}
-	result, err := layOutTransportStream(source, size, framing, func(mpegts.Segment) error { return nil })
-	if errors.Is(err, mpegts.ErrIrregular) {
-		return remuxTransportStream(source, size, framing)
-	}
-	return result, err
+	scanned, err := layOutTransportStream(source, size, framing, func(mpegts.Segment) error { return nil })
+	return remuxIfNeeded(source, size, framing, scanned, err)
 }
 
-// remuxTransportStream serves an irregular stream as fragmented MP4, whose tracks can be padded.
-func remuxTransportStream(source io.ReaderAt, size int64, framing mpegts.Framing) (layout, error) {
-	return layOutMovie(source, size, manifest.FormatMP4, func(*track.Reader) (*track.Movie, error) { return mpegts.Demux(source, size, framing) })
+// remuxIfNeeded takes the results of layOutTransportStream. It serves an irregular stream as fragmented MP4, whose tracks
+// can be padded. A stream that only needs a repair stays as it was scanned if the remux refuses it.
+func remuxIfNeeded(source io.ReaderAt, size int64, framing mpegts.Framing, scanned layout, scanErr error) (layout, error) {
+	if needsRemux := errors.Is(scanErr, mpegts.ErrIrregular) || scanErr == nil && scanned.needsRepair; !needsRemux {
+		return scanned, scanErr
+	}
+	remuxed, err := layOutMovie(source, size, manifest.FormatMP4, func(*track.Reader) (*track.Movie, error) { return mpegts.Demux(source, size, framing) })
+	if scanned.needsRepair && (errors.Is(err, ErrUnsupported) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge)) {
+		return scanned, nil
+	}
+	return remuxed, err
 }
 
 // scanAndEmit emits the segments in the first Emit of a deferred scan, and completes the layout.
@@ -68,15 +73,11 @@ func (a *Asset) scanAndEmit(ctx context.Context, output *emitter) error {
 		return nil
 	})
 	err := group.Wait()
-	isIrregular := errors.Is(err, mpegts.ErrIrregular)
-	if isIrregular {
-		scanned, err = remuxTransportStream(a.source, a.size, *a.deferredFraming)
-	}
-	if err != nil {
+	if scanned, err = remuxIfNeeded(a.source, a.size, *a.deferredFraming, scanned, err); err != nil {
 		return err
 	}
 	a.layout, a.Warnings = scanned, scanned.template.Warnings
-	if isIrregular && len(output.objects) > 0 {
+	if scanned.remuxer != nil && len(output.objects) > 0 {
 		return ErrLayoutChanged
 	}
 	return nil
@@ -99,7 +100,7 @@ func layOutTransportStream(source io.ReaderAt, size int64, framing mpegts.Framin
 		codecs = append(codecs, index.Audio.CodecString)
 	}
 	rendition.Codecs = strings.Join(codecs, ",")
-	result := layout{fillObject: func(i int, object []byte) error { return index.Segments[i].Fill(object) }}
+	result := layout{needsRepair: index.NeedsRepair, fillObject: func(i int, object []byte) error { return index.Segments[i].Fill(object) }}
 	var verbatimBytes int64
 	for i, segment := range index.Segments {
 		result.objectSizes = append(result.objectSizes, uint32(segment.Size))

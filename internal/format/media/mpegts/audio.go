@@ -28,12 +28,22 @@ type frameSplitter struct {
 	time, decodedTime float64
 	previousTime      float64
 	hasFormatChange   bool
+	// isSkipping is set from a loss within a PES packet to the next timestamp.
+	isSkipping bool
+}
+
+// discardFrame drops the incomplete frame and the payload up to the next timestamp, which may hold false sync words.
+func (f *frameSplitter) discardFrame() {
+	f.offset, f.pending, f.frame, f.isSkipping = f.offset+int64(len(f.pending)), f.pending[:0], track.AudioFrame{}, true
 }
 
 // readAudio consumes more payload of the audio stream, and skips bytes that start no frame.
 func (s *scanner) readAudio(payload []byte, hasTimestamp bool) error {
 	f := &s.audio.frames
-	if hasTimestamp {
+	if f.isSkipping = f.isSkipping && !hasTimestamp; f.isSkipping {
+		f.offset += int64(len(payload))
+		return nil
+	} else if hasTimestamp {
 		f.stampedOffset, f.hasTimestamp = f.offset+int64(len(f.pending)), true
 	}
 	f.pending = append(f.pending, payload...)

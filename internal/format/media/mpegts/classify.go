@@ -2,7 +2,6 @@ package mpegts
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -82,11 +81,10 @@ func (s *stream) readSPS(unit []byte) {
 	if sequence.Profile == nil {
 		return
 	}
-	s.firstSPS, s.CodecString = bytes.Clone(unit), fmt.Sprintf("avc1.%x", sequence.Profile)
-	if s.SetSize(sequence); s.streamType == typeHEVC {
-		s.CodecString = track.FormatHEVCCodec("hvc1", sequence.Profile)
-		s.ApplyDolbyVision()
-	}
+	entryType := map[track.Syntax]string{track.H264: "avc1", track.HEVC: "hvc1"}[s.getSyntax()]
+	s.firstSPS, s.CodecString = bytes.Clone(unit), s.getSyntax().FormatCodec(entryType, sequence.Profile)
+	s.SetSize(sequence)
+	s.ApplyDolbyVision()
 }
 
 // detectAudioType returns the stream type of an audio frame, or 0.

@@ -14,20 +14,21 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 	if err != nil {
 		return nil, err
 	}
-	s.Tracks = nil // The others have their warnings.
 	for _, served := range s.streams {
 		s.addCollector(served)
-	}
-	if s.video != nil {
-		s.video.Units.PrefixBytes = track.LengthPrefixBytes
-		s.video.Codec = map[track.Syntax]string{track.H264: "avc3", track.HEVC: "hev1"}[s.video.getSyntax()]
 	}
 	if err := s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) { return false, s.readPacket(p) }); err != nil {
 		return nil, err
 	}
+	s.isRepaired = true
 	if s.video != nil {
 		if err := s.video.collector.finishVideo(); err != nil {
 			return nil, err
+		}
+		s.isRepaired = s.video.collector.removeUndecodablePictures()
+		// Otherwise the remux would skip all audio before the first keyframe.
+		for t := s.video; t.isAdded && len(t.Samples) > 0 && !t.Samples[0].IsSync; {
+			t.StartTime, t.Samples = t.StartTime+int64(t.Samples[0].Duration), t.Samples[1:]
 		}
 	}
 	for _, served := range s.streams {
@@ -46,6 +47,10 @@ func (s *scanner) addCollector(served *stream) {
 	served.collector = &sampleCollector{stream: served, scanner: s}
 	served.Units = &track.UnitStream{Source: track.NewReader(s.reader.source, s.size), VisitPayload: served.collector.visitPayload}
 	served.Timescale, s.Tracks = timescale, append(s.Tracks, served.Track)
+	if served.Kind == track.Video {
+		served.Units.PrefixBytes, served.Signals.IsComplete = track.LengthPrefixBytes, true
+		served.Codec = map[track.Syntax]string{track.H264: "avc3", track.HEVC: "hev1"}[served.getSyntax()]
+	}
 }
 
 // sampleCollector builds the samples of one stream. Its payload is the concatenation of its PES packets' payloads.
@@ -58,6 +63,7 @@ type sampleCollector struct {
 	// untimedCount is the number of samples after the one at lastTime.
 	untimedCount int
 	pictures     pictureSplitter
+	damage       pictureDamage
 }
 
 // checkpoint locates a transport packet in the payload and in the source.

@@ -97,6 +97,23 @@ func readPID(data []byte) int { return int(binary.BigEndian.Uint16(data) & 0x1ff
 
 func (p *packet) hasAdaptationField() bool { return p.data[3]&0x20 != 0 }
 
+// getAdaptationFlags returns 0 for a packet without them.
+func (p *packet) getAdaptationFlags() byte {
+	if !p.hasAdaptationField() || p.data[4] == 0 {
+		return 0
+	}
+	return p.data[5]
+}
+
+func (p *packet) isRandomAccessPoint() bool { return p.getAdaptationFlags()&0x40 != 0 }
+
+// hasStuffing reports whether the adaptation field is longer than its flags and PCR need, which marks the end of a PES packet.
+func (p *packet) hasStuffing() bool {
+	const hasClockReference, clockReferenceBytes = 0x10, 6
+	flags := p.getAdaptationFlags()
+	return p.hasAdaptationField() && (flags == 0 || p.data[4] > 1+clockReferenceBytes*track.ConvertFlag(flags&hasClockReference != 0))
+}
+
 const timestampBytes, fixedPESBytes = 5, 9
 
 // splitPESHeader returns the PTS and any DTS of a PES packet that starts in p, and the bytes after

@@ -22,6 +22,8 @@ type Index struct {
 	// FrameRate is the highest of any segment.
 	FrameRate            float64
 	HasDependentSegments bool
+	// NeedsRepair means that Demux would serve a further stream, or remove damage at which browsers may stop.
+	NeedsRepair bool
 }
 
 // position is the offset of a packet in the source, and the number of served bytes before it.
@@ -38,15 +40,19 @@ type boundary struct {
 // stream is the state of one elementary stream.
 type stream struct {
 	*track.Track
-	declared streamEntry
-	// streamType differs from the declared one for a private stream.
+	entry streamEntry
+	// streamType differs from that of entry for a private stream.
 	streamType byte
 	hasEnded   bool
-	// isAdded marks audio that the first PMT does not list.
+	// isAdded marks a stream that was not selected from the first PMT.
 	isAdded bool
+	// audioMatchCount is the number of the last PES packets of a private stream that start with an audio frame.
+	audioMatchCount int
 	// firstTime and time are the served, unwrapped decode times of the first and of the current PES packet.
 	firstTime, time, lastStep int64
 	packetCount               int
+	// hasRegularStep means that the step to the current PES packet resembles the previous step.
+	hasRegularStep bool
 	// delay is the presentation time of the current PES packet minus time.
 	delay, firstKeyframeDelay, maxPresentationTime int64
 	// shiftCount is the number of time shifts before the current PES packet.
@@ -77,21 +83,27 @@ type scanner struct {
 	associationSections, programMapSections sectionReader
 	filter                                  pidFilter
 
-	streams      []*stream
-	video, audio *stream
-	leading      *stream // decides the cuts
-	shifts       []timeShift
-	servedBytes  int64
-	boundaries   []boundary
-	hasKeyframe  bool
-	hasOpenGOP   bool
-	isCutInGOP   bool
+	// declared has every stream that a PMT lists, and streams the served ones.
+	declared, streams []*stream
+	video, audio      *stream
+	leading           *stream // decides the cuts
+	shifts            []timeShift
+	servedBytes       int64
+	boundaries        []boundary
+	hasKeyframe       bool
+	isCutInGOP        bool
 	// isIrregular is set once players cannot play the segments as they are. See ErrIrregular.
 	isIrregular    bool
 	hasStaleConfig bool
+	// These are the reasons for Index.NeedsRepair.
+	hasLateStream, hasDamagedFrames, hasPictureGap bool
+	// lookaheadEnd is the offset at which the last search for audio after a possible join ended.
+	lookaheadEnd int64
 	// associationOffset is that of the last PAT packet.
 	associationOffset, firstLossOffset int64
 	lossCount                          int
+	// isRepaired means that the samples omit the damaged frames.
+	isRepaired bool
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
@@ -143,6 +155,8 @@ func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segmen
 	if s.isIrregular || s.hasIrregularEnds() || s.leading.untimedPictureCount*minFramesPerLostHeader > s.leading.pictureCount {
 		return nil, ErrIrregular
 	}
+	// A remux declares one audio format, so it is no remedy if that changes.
+	s.NeedsRepair = s.hasLateStream || (s.hasDamagedFrames || s.hasPictureGap) && (s.audio == nil || !s.audio.frames.hasFormatChange)
 	s.describeStreams()
 	return &s.Index, addSegments(len(s.boundaries) - 1)
 }
@@ -155,17 +169,24 @@ func (s *scanner) describeSegment(index int) Segment {
 	}
 }
 
+func (s *scanner) findServedStream(pid int) int {
+	return slices.IndexFunc(s.streams, func(served *stream) bool { return served.Number == pid })
+}
+
 func (s *scanner) readPacket(p *packet) error {
-	index := slices.IndexFunc(s.streams, func(served *stream) bool { return served.Number == p.pid })
-	if index >= 0 {
-		s.checkContinuity(s.streams[index], p)
-	} else {
+	index := s.findServedStream(p.pid)
+	if index < 0 {
 		if p.pid == 0 {
 			s.associationOffset = p.offset
 		}
 		if err := s.checkTables(p); err != nil || !s.filter.isServed(p.pid) {
 			return err
 		}
+		index = s.findServedStream(p.pid) // p may start late audio.
+	}
+	var gap counterGap
+	if index >= 0 {
+		gap = s.checkContinuity(s.streams[index], p)
 	}
 	here := position{p.offset, s.servedBytes}
 	s.servedBytes += PacketBytes
@@ -185,7 +206,7 @@ func (s *scanner) readPacket(p *packet) error {
 	}
 	timestamps, payload := p.splitPESHeader()
 	if len(timestamps) > 0 {
-		if err := s.advanceTime(current, readTimestamp(timestamps[len(timestamps)-timestampBytes:]), p.offset); err != nil {
+		if err := s.advanceTime(current, readTimestamp(timestamps[len(timestamps)-timestampBytes:]), p, gap); err != nil {
 			return err
 		}
 		current.packetCount++
@@ -197,12 +218,18 @@ func (s *scanner) readPacket(p *packet) error {
 	if current.packetCount == 0 {
 		return nil
 	}
+	if gap.exists {
+		s.handleCounterGap(current, gap, len(timestamps) > 0)
+	}
 	picture := pictureUnknown
 	if isSplitByCollector := current == s.video && current.collector != nil; !current.isClassified && !isSplitByCollector {
 		picture = current.classify(payload)
 	}
+	if current.continuity.lacksReference && picture != pictureUnknown {
+		s.hasDamagedFrames, current.continuity.lacksReference = s.hasDamagedFrames || picture != pictureKeyframe, false
+	}
 	if current == s.leading && picture >= pictureOpenKeyframe {
-		s.hasOpenGOP = s.hasOpenGOP || picture == pictureOpenKeyframe
+		current.Signals.HasOpenGOP = current.Signals.HasOpenGOP || picture == pictureOpenKeyframe
 		s.handleKeyframe()
 	}
 	if current.collector != nil {
@@ -312,6 +339,7 @@ func (s *scanner) finish() error {
 		s.AddWarning("the timestamps jump, first at offset %d, and are served without the jumps", s.shifts[0].offset)
 	}
 	s.warnAboutLostPackets()
+	s.warnAboutUnservedStreams()
 	return nil
 }
 
@@ -337,10 +365,10 @@ func (s *scanner) describeStreams() {
 	if s.video == nil {
 		return
 	}
-	s.Video = s.video.Track
-	s.HasDependentSegments = s.isCutInGOP || s.hasOpenGOP
+	s.Video = s.video.CoverAllSequences()
+	s.HasDependentSegments = s.isCutInGOP || s.Video.Signals.HasOpenGOP
 	s.WarnAboutCodec(s.Video)
-	if s.hasOpenGOP {
+	if s.Video.Signals.HasOpenGOP {
 		s.WarnAboutOpenGOP(s.Video)
 	}
 	var longest float64

@@ -100,6 +100,7 @@ func (c *sampleCollector) startPicture(sliceStart int) error {
 	}
 	picture := max(pictureTypes[video.getSyntax().ClassifyUnit(slice[0])], video.readLeadingUnits(p.pending[start:sliceStart]))
 	if picture >= pictureOpenKeyframe {
+		video.Signals.HasOpenGOP = video.Signals.HasOpenGOP || picture == pictureOpenKeyframe && video.firstSPS != nil
 		c.scanner.handleKeyframe()
 	}
 	if err := c.finishPicture(start); err != nil {
@@ -136,6 +137,7 @@ func (c *sampleCollector) finishPicture(length int) error {
 	} else if len(p.orders) > 0 || c.stream.Samples[len(c.stream.Samples)-1].IsSync {
 		p.hasUnknownOrder = true
 	}
+	c.damage.assignLosses(len(c.stream.Samples)-1, c.payloadBytes-int64(len(p.pending)-length))
 	err := units.AppendByteStream(p.pending[:length], c.payloadBytes-int64(len(p.pending)))
 	sample := &c.stream.Samples[len(c.stream.Samples)-1]
 	sample.Size = uint32(units.Size - sample.Offset)

@@ -21,7 +21,6 @@ type AudioFrame struct {
 	objectType     byte
 	config         []byte
 	mpegLayer      int
-	dolbyHeader    [AudioHeaderBytes]byte
 }
 
 // AudioParser parses the first AudioHeaderBytes of a frame.
@@ -99,7 +98,7 @@ func ParseDolbyFrame(header []byte) AudioFrame {
 		}
 		kilobitRate := info.FrameSize() * 8 * info.SampleRate() / (256 * info.NumBlocks()) / 1000
 		return AudioFrame{
-			Size: info.FrameSize(), SampleCount: 256 * info.NumBlocks(), SampleRate: info.SampleRate(), codec: "ec-3", dolbyHeader: [AudioHeaderBytes]byte(header),
+			Size: info.FrameSize(), SampleCount: 256 * info.NumBlocks(), SampleRate: info.SampleRate(), codec: "ec-3",
 			IsContinuation: info.Strmtyp == dependentStream || info.Substreamid > 0,
 			config:         []byte{byte(kilobitRate >> 5), byte(kilobitRate << 3), info.Fscod<<6 | info.Bsid<<1, info.Acmod<<1 | ConvertFlag(info.Lfeon), 0},
 		}
@@ -109,7 +108,7 @@ func ParseDolbyFrame(header []byte) AudioFrame {
 	if info.Unmarshal(header) != nil || stream.Unmarshal(append([]byte{8<<3 | header[5]&7}, header[6:]...)) != nil { // mediacommon reads only bsid 8.
 		return AudioFrame{}
 	}
-	return AudioFrame{Size: info.FrameSize(), SampleCount: ac3.SamplesPerFrame, SampleRate: info.SampleRate(), codec: "ac-3", dolbyHeader: [AudioHeaderBytes]byte(header), config: []byte{
+	return AudioFrame{Size: info.FrameSize(), SampleCount: ac3.SamplesPerFrame, SampleRate: info.SampleRate(), codec: "ac-3", config: []byte{
 		info.Fscod<<6 | header[5]>>3<<1 | stream.Bsmod>>2,
 		stream.Bsmod<<6 | stream.Acmod<<3 | ConvertFlag(stream.LfeOn)<<2 | info.Frmsizecod>>4,
 		info.Frmsizecod >> 1 << 5,

@@ -37,7 +37,7 @@ func (t *Track) getCodecFamily() string {
 	return family
 }
 
-// ConfigureFromSamples completes the description of a served track by its first samples. It may set UnservedReason.
+// ConfigureFromSamples completes the description of a served track by its samples. It may set UnservedReason.
 func (t *Track) ConfigureFromSamples(source *Reader) {
 	if syntax, found := t.GetSyntax(); found {
 		t.configureFromKeyframe(source, syntax)
@@ -45,12 +45,19 @@ func (t *Track) ConfigureFromSamples(source *Reader) {
 		return
 	}
 	isDolby := t.Codec == "ac-3" || t.Codec == "ec-3"
+	if isDolby {
+		reader := t.OpenSamples(source)
+		t.readDolbyHeaders(reader)
+		source.Fail(reader.Err())
+	}
 	if t.frame.Size > 0 || (!isDolby && !t.IsPackedAudio()) {
 		return
 	}
-	const maxDamagedFrames = 16
-	for _, sample := range t.Samples[:min(len(t.Samples), maxDamagedFrames)] {
-		if sample.Size < AudioHeaderBytes {
+	const maxLegacyFrameCount = 16
+	for index, sample := range t.Samples {
+		if source.IsLegacy && index == maxLegacyFrameCount {
+			break
+		} else if sample.Size < AudioHeaderBytes {
 			continue
 		}
 		header := source.Peek(sample.Offset, AudioHeaderBytes)
@@ -64,7 +71,7 @@ func (t *Track) ConfigureFromSamples(source *Reader) {
 			return
 		}
 	}
-	t.UnservedReason = "its first frames have no valid header"
+	t.UnservedReason = "its frames have no valid header"
 }
 
 // DescribeCodec sets CodecString, or else UnservedReason.
@@ -81,9 +88,9 @@ func (t *Track) DescribeCodec() {
 	}
 	switch configType {
 	case "avcC":
-		t.CodecString = fmt.Sprintf("%s.%x", t.Codec, config[1:4])
+		t.CodecString = H264.FormatCodec(t.Codec, config[1:4])
 	case "hvcC":
-		t.CodecString = FormatHEVCCodec(t.Codec, config[1:13])
+		t.CodecString = formatHEVCCodec(t.Codec, config[1:13])
 		t.ApplyDolbyVision()
 	case "vpcC":
 		t.CodecString = fmt.Sprintf("vp09.%02d.%02d.%02d", config[4], max(config[5], 10), config[6]>>4)
@@ -110,8 +117,8 @@ func countAC3Channels(codingMode, lowFrequencyChannels byte) int {
 	return [8]int{2, 1, 2, 3, 3, 4, 4, 5}[codingMode] + int(lowFrequencyChannels)
 }
 
-// FormatHEVCCodec returns the codec string of the first 12 bytes of a profile_tier_level (ISO 14496-15, E.3).
-func FormatHEVCCodec(entryType string, profileTierLevel []byte) string {
+// formatHEVCCodec returns the codec string of the first 12 bytes of a profile_tier_level (ISO 14496-15, E.3).
+func formatHEVCCodec(entryType string, profileTierLevel []byte) string {
 	first := profileTierLevel[0]
 	text := fmt.Sprintf("%s.%s%d.%X.%c%d", entryType, [4]string{"", "A", "B", "C"}[first>>6], first&31,
 		bits.Reverse32(binary.BigEndian.Uint32(profileTierLevel[1:])), "LH"[first>>5&1], profileTierLevel[11])

@@ -21,25 +21,53 @@ type dolbyWriter struct {
 	position int
 	// channelMode is acmod. channelCount excludes the LFE channel, and programCount is 2 for dual mono.
 	channelMode, channelCount, lfeCount, programCount int
+	// startsFrameSet marks the first of several frames in a sample.
+	startsFrameSet bool
 }
 
-// buildSilentDolbyFrame has the size and format of t's first frame. It returns nil for E-AC-3 with
-// further substreams, object audio or several frames in a sample.
-func (t *Track) buildSilentDolbyFrame() []byte {
-	size, isEnhanced := t.frame.Size, t.frame.codec == "ec-3"
-	if size < maxSilenceBytes || int(t.Samples[0].Size) != size || len(t.Config) > minConfigBytes["dec3"] && t.Config[len(t.Config)-1] != 0 {
-		return nil
+// dolbyHeader is the start of a frame, up to the end of a dependent substream's channel map.
+type dolbyHeader [13]byte
+
+// readDolbyHeaders sets t.dolbyHeaders from the first sample that consists of valid frames. A sample of
+// E-AC-3 has a frame for each substream, and several of each if they are short.
+func (t *Track) readDolbyHeaders(reader *Reader) {
+	const maxFrameCount = 8 * 9 * fullBlockCount
+	for _, sample := range t.Samples {
+		var headers []dolbyHeader
+		offset, end := sample.Offset, sample.Offset+int64(sample.Size)
+		for offset+int64(len(dolbyHeader{})) <= end && len(headers) < maxFrameCount {
+			header := dolbyHeader(reader.Peek(offset, len(dolbyHeader{})))
+			frame := ParseDolbyFrame(header[:AudioHeaderBytes])
+			if frame.Size == 0 || frame.IsContinuation && headers == nil {
+				break
+			}
+			headers, offset = append(headers, header), offset+int64(frame.Size)
+		}
+		if offset == end && headers != nil || reader.Err() != nil {
+			t.dolbyHeaders = headers
+			return
+		}
 	}
-	w := dolbyWriter{frame: make([]byte, size)}
-	if isEnhanced {
-		w.writeEAC3Frame(t.frame.dolbyHeader[:], t.frame.SampleCount/256)
-	} else {
-		w.writeAC3Frame(t.frame.dolbyHeader[:])
-		// crc1 covers the first 5/8 of the frame. It stays 0, and unused bits at that end make it valid.
-		putDolbyCRC(w.frame[:(size>>2+size>>4)<<1])
+}
+
+// buildSilentDolbySample has a silent frame for each of headers. Object audio gets only its channels.
+func buildSilentDolbySample(headers []dolbyHeader) (sample []byte, sampleCount int) {
+	for index, header := range headers {
+		frame := ParseDolbyFrame(header[:AudioHeaderBytes])
+		w := dolbyWriter{frame: make([]byte, max(frame.Size, maxSilenceBytes)), startsFrameSet: index == 0 && len(headers) > 1}
+		if frame.codec == "ec-3" {
+			w.writeEAC3Frame(header[:], frame.SampleCount/256)
+		} else {
+			w.writeAC3Frame(header[:])
+			// crc1 covers the first 5/8 of the frame. It stays 0, and unused bits at that end make it valid.
+			putDolbyCRC(w.frame[:(frame.Size>>2+frame.Size>>4)<<1])
+		}
+		putDolbyCRC(w.frame)
+		if sample = append(sample, w.frame...); !frame.IsContinuation {
+			sampleCount += frame.SampleCount
+		}
 	}
-	putDolbyCRC(w.frame)
-	return w.frame
+	return sample, sampleCount
 }
 
 // putDolbyCRC sets the last 2 bytes of data so that the CRC of all bytes after the sync word is 0.
@@ -92,18 +120,30 @@ func (w *dolbyWriter) writeAC3Frame(header []byte) {
 }
 
 func (w *dolbyWriter) writeEAC3Frame(header []byte, blockCount int) {
-	const convertedStreamType = 2
-	isConverted := w.copyField(header, 18)&3 == convertedStreamType // syncword, strmtyp
-	w.copyField(header, 18)                                         // substreamid to numblkscod
+	const independentType, dependentType, convertedType = 0, 1, 2
+	streamType := w.copyField(header, 18) & 3      // syncword, strmtyp
+	w.copyField(header, 3)                         // substreamid
+	w.writeFields(1, uint64(len(w.frame)/2-1), 11) // frmsiz
+	w.copyField(header, 4)                         // fscod, numblkscod
 	w.copyChannelMode(header)
 	w.lfeCount = w.copyField(header, 1)
-	w.copyField(header, 5)                  // bsid
-	w.writeFields(w.programCount, 31<<1, 6) // dialnorm, compre
-	w.position += 2                         // mixmdate, infomdate
-	if blockCount < fullBlockCount {
-		w.position += 2 // convsync or blkid, addbsie
+	w.copyField(header, 5) // bsid
+	if streamType == dependentType {
+		for range w.programCount {
+			w.copyField(header, 8*(w.copyField(header, 6)&1)) // dialnorm, compre, compr; compre marks the last dependent substream.
+		}
+		w.copyField(header, 16*w.copyField(header, 1)) // chanmape, chanmap
 	} else {
-		if isConverted {
+		w.writeFields(w.programCount, 31<<1, 6) // dialnorm, compre
+	}
+	w.position += 2 // mixmdate, infomdate
+	if blockCount < fullBlockCount {
+		if streamType != dependentType {
+			w.writeFields(1, uint64(ConvertFlag(w.startsFrameSet && streamType == independentType)), 1) // convsync or blkid
+		}
+		w.position++ // addbsie
+	} else {
+		if streamType == convertedType {
 			w.writeFields(1, 36, 6) // frmsizecod of 640 kbit/s
 		}
 		w.writeFields(1, 0b010, 3) // addbsie, expstre, ahte
@@ -115,9 +155,9 @@ func (w *dolbyWriter) writeEAC3Frame(header []byte, blockCount int) {
 	w.writeFields(w.channelCount, exponentStrategyD45, 2)
 	w.position += 2 * w.channelCount * (blockCount - 1)
 	w.writeFields(w.lfeCount, 1<<(blockCount-1), blockCount) // lfeexpstr
-	if !isConverted && blockCount == fullBlockCount {
+	if streamType == independentType && blockCount == fullBlockCount {
 		w.position += 5 * w.channelCount // convexpstr
-	} else if !isConverted {
+	} else if streamType == independentType {
 		w.position++ // convexpstre
 	}
 	w.position += 10 + min(blockCount-1, 1)           // frmcsnroffst, frmfsnroffst, blkstrtinfoe

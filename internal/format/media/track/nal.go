@@ -110,7 +110,7 @@ func (t *Track) getPrefixBytes(syntax Syntax) int64 {
 // ListLeadingUnits yields the NAL units of a sample up to its first slice, of which it yields one
 // byte. reader is from OpenSamples, and each unit is valid until the next.
 func (t *Track) ListLeadingUnits(reader *Reader, sample Sample) iter.Seq2[UnitRole, []byte] {
-	const maxLeadingUnitCount, maxUnitBytes = 64, 4 << 10
+	const maxLeadingUnitCount, maxUnitBytes = 64, 64 << 10
 	return func(yield func(UnitRole, []byte) bool) {
 		syntax, found := t.GetSyntax()
 		if !found {

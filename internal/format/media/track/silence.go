@@ -16,8 +16,8 @@ func (t *Track) BuildSilence() (frame []byte, seconds float64) {
 		// A frame whose body is all 0 allocates no bits to any band.
 		frame = make([]byte, t.frame.Size)
 		copy(frame, t.frame.config)
-	case t.frame.codec == "ac-3" || t.frame.codec == "ec-3":
-		frame = t.buildSilentDolbyFrame()
+	case t.dolbyHeaders != nil:
+		frame, sampleCount = buildSilentDolbySample(t.dolbyHeaders)
 	case t.Codec == "Opus":
 		// 20 ms of CELT silence for each stream. All but the last are self-delimited (RFC 6716, appendix B).
 		const mappingFamilyIndex, streamCountIndex = 10, 11

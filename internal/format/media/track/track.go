@@ -114,6 +114,7 @@ type Track struct {
 	reservedCount int
 	aac           *aacConfig // nil for other codecs
 	frame         AudioFrame // the first, if the codec's frames describe themselves
+	dolbyHeaders  []dolbyHeader
 }
 
 // String names the track in warnings and errors.
@@ -163,9 +164,11 @@ type Movie struct {
 	sampleCount int
 }
 
-// AddWarning records something that impairs playback.
+// AddWarning records something that impairs playback, once.
 func (m *Movie) AddWarning(format string, arguments ...any) {
-	m.Warnings = append(m.Warnings, fmt.Sprintf(format, arguments...))
+	if warning := fmt.Sprintf(format, arguments...); !slices.Contains(m.Warnings, warning) {
+		m.Warnings = append(m.Warnings, warning)
+	}
 }
 
 // WarnIfUnserved adds the warning for a track that has an UnservedReason.
@@ -182,9 +185,7 @@ func (m *Movie) WarnIfUnserved(t *Track) {
 
 // WarnAboutUnservedContent is for content other than tracks, named in the plural.
 func (m *Movie) WarnAboutUnservedContent(name string) {
-	if warning := "the " + name + " are stored but not served"; !slices.Contains(m.Warnings, warning) {
-		m.Warnings = append(m.Warnings, warning)
-	}
+	m.AddWarning("the %s are stored but not served", name)
 }
 
 // WarnAboutLeadIn is for the seconds that are not served because t starts within a GOP.

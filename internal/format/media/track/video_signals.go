@@ -16,20 +16,23 @@ var videoRanges = map[byte]string{16: "PQ", 18: "HLG"}
 
 // VideoSignals is what the NAL units of a video stream say about its presentation.
 type VideoSignals struct {
-	// HasCaptionData is true even if all caption data is padding.
-	HasCaptionData bool
+	// IsComplete is true if the demuxer passes the units of every picture to ReadUnit.
+	IsComplete bool
+	// HasOpenGOP is true if a sync sample of H.264 or HEVC is not an IDR picture.
+	HasOpenGOP bool
 	// CaptionChannels are the sorted INSTREAM-ID values of the embedded captions.
 	CaptionChannels []string
 	videoRange      string
 	// usesSecondChannel is the state of each CEA-608 field.
 	usesSecondChannel [2]bool
+	sequences         sequenceSummary
 }
 
 // ReadUnit examines an SPS or SEI unit, and reports whether it is an H.264 recovery point.
 func (v *VideoSignals) ReadUnit(syntax Syntax, role UnitRole, nalUnit []byte) (isRecoveryPoint bool) {
 	const registeredUserData, recoveryPoint, alternativeTransfer = 4, 6, 147
-	if role == RoleSPS && v.videoRange == "" {
-		v.videoRange = videoRanges[syntax.ParseSPS(nalUnit).transfer]
+	if role == RoleSPS {
+		v.readSPS(syntax, nalUnit)
 	}
 	if role != RoleSEI || len(nalUnit) < 3 {
 		return false
@@ -66,7 +69,6 @@ func (v *VideoSignals) readCaptions(payload []byte) {
 	if !found || len(data) < 2 {
 		return
 	}
-	v.HasCaptionData = true
 	addChannel := func(prefix string, number byte) {
 		channel := prefix + strconv.Itoa(int(number))
 		if index, found := slices.BinarySearch(v.CaptionChannels, channel); !found {

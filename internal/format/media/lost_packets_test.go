@@ -1,0 +1,83 @@
+package media
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+)
+
+// listPicturePackets returns 24 pictures in GOPs of 4. Each has 3 packets, of which only the last has stuffing.
+func listPicturePackets() (packets [][]byte) {
+	for index := range 24 {
+		picture := listPictures(shortSPS)[min(index%4, 1)]
+		first := buildVideoPacket(index, picture+strings.Repeat("x", 169-len(picture)))
+		first = slices.Concat(first[:3], []byte{0x10}, first[5:], []byte("x"))
+		middle := append([]byte{0x47, 0, 33, 0x10}, bytes.Repeat([]byte("x"), 184)...)
+		last := slices.Concat([]byte{0x47, 0, 33, 0x30, 182}, make([]byte, 182), []byte("x"))
+		packets = append(packets, first, middle, last)
+	}
+	for index, packet := range packets {
+		packet[3] |= byte(index & 15)
+	}
+	return packets
+}
+
+func storePackets(t *testing.T, packets [][]byte) *storedVideo {
+	source := append(buildTransportStream(0x1b, 0, 0), slices.Concat(packets...)...)
+	stored := storeBytes(t, source)
+	stored.requireSource(t, source)
+	return stored
+}
+
+func TestPicturesThatDependOnLostPacketsAreNotServed(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstLostIndex, lostCount int
+		expectedMissingIndexes    []int
+	}{
+		"middle of a picture": {3*5 + 1, 1, []int{5, 6, 7}},
+		"end of a picture":    {3*6 + 2, 1, []int{6, 7}},
+		"start of a picture":  {3 * 6, 1, []int{5, 6, 7}},
+		"whole picture":       {3 * 5, 3, []int{5, 6, 7}},
+		"whole keyframe":      {3 * 8, 3, []int{8, 9, 10, 11}},
+		"part of a keyframe":  {3*8 + 1, 1, []int{8, 9, 10, 11}},
+		"15 packets":          {3*5 + 1, 15, []int{5, 6, 7, 8, 9, 10, 11}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stored := storePackets(t, slices.Delete(listPicturePackets(), test.firstLostIndex, test.firstLostIndex+test.lostCount))
+			require.Contains(t, stored.Warnings[0], "damaged frames are omitted")
+			var missingIndexes []int
+			index := 0
+			for _, sample := range stored.demuxRendition(t, 0).Samples {
+				for index, remainingTicks := index+1, sample.Duration; remainingTicks > 45000; index, remainingTicks = index+1, remainingTicks-45000 {
+					missingIndexes = append(missingIndexes, index)
+				}
+				index += int(sample.Duration / 45000)
+			}
+			require.Equal(t, test.expectedMissingIndexes, missingIndexes)
+			require.Equal(t, 24, index)
+		})
+	}
+}
+
+func TestWrongCountersRemoveNoPicture(t *testing.T) {
+	restarting, random := listPicturePackets(), listPicturePackets()
+	for index := range restarting {
+		restarting[index][3] = restarting[index][3]&0xf0 | byte(index%3)
+		random[index][3] = random[index][3]&0xf0 | byte(index*5&15)
+	}
+	require.Equal(t, manifest.FormatMPEGTS, storePackets(t, restarting).Format)
+	require.Len(t, storePackets(t, random).demuxRendition(t, 0).Samples, 24)
+}
+
+func TestDamagedStreamIsAcceptedIfTheRemuxRefusesIt(t *testing.T) {
+	packets := listPicturePackets()
+	packets[3*20][4+8] = 200 // The PES header exceeds its packet.
+	stored := storePackets(t, slices.Delete(packets, 16, 17))
+	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
+	require.Contains(t, stored.Warnings[0], "browsers may stop")
+}
