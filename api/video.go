@@ -12,6 +12,8 @@ type Video struct {
 	SHA256          string    `json:"sha256"`
 	DurationSeconds float64   `json:"duration_seconds"`
 	SegmentCount    int       `json:"segment_count"`
+	// SourceName is the file's name, if the ID was derived from it and cannot spell it.
+	SourceName string `json:"source_name,omitempty"`
 	// PlaybackPath is signed, expires, and works on every gateway.
 	PlaybackPath      string    `json:"playback_path"`
 	PlaybackExpiresAt time.Time `json:"playback_expires_at,omitzero"`

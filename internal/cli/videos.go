@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -78,6 +79,9 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 	}{record, retained, schedule}
 	return c.printResult(result, func(output table) {
 		output.addRow("ID", record.ID)
+		if record.SourceName != "" {
+			output.addRow("Original name", strconv.Quote(record.SourceName))
+		}
 		output.addRow("Version", record.Version)
 		output.addRow("Uploaded", formatTime(record.CreatedAt))
 		output.addRow("Size", fmt.Sprintf("%s (%d bytes)", formatBytes(record.Size), record.Size))

@@ -40,6 +40,7 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 		SHA256:            hex.EncodeToString(placement.SHA256[:]),
 		DurationSeconds:   placement.Duration.Truncate(time.Millisecond).Seconds(),
 		SegmentCount:      placement.SegmentCount,
+		SourceName:        placement.SourceName,
 		PlaybackPath:      playbackPath,
 		PlaybackExpiresAt: expiresAt.UTC().Truncate(time.Second),
 		Fragments:         holders[:video.TotalFragments],

@@ -66,25 +66,6 @@ func (f *fixture) testConcurrentPremiereIsKept(t *testing.T) {
 	}
 }
 
-func (f *fixture) testPremiereOnOldGateway(t *testing.T) {
-	f.uploadStills(t, "upgrading")
-	browser := f.openConsole(t, f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
-		for _, name := range []string{"If-Match", "If-None-Match"} {
-			if request.Method != http.MethodGet && request.Header.Get(name) != "" {
-				api.NewProblem(http.StatusBadRequest, "%s does not support the header %s: this operation is unconditional", request.Method, name).Write(writer)
-				return true
-			}
-		}
-		return false
-	}))
-	browser.Do(chromedp.Click(`//a[.="upgrading"]`))
-	browser.WaitForText("None is announced")
-	clickPremiereButton(browser, "Announce")
-	browser.WaitForText("Announced 1")
-	clickPremiereButton(browser, "Cancel")
-	browser.WaitForText("None is announced")
-}
-
 // clickPremiereButton uses no coordinates, because the schedule card moves the button when it loads.
 func clickPremiereButton(browser *testbrowser.Browser, label string) {
 	testbrowser.Evaluate[bool](browser, `[...document.querySelectorAll(".premiere button, .announced button")].find((button) => button.textContent === "`+label+`").click(), true`)

@@ -27,7 +27,6 @@ func TestOutdatedActions(t *testing.T) {
 	t.Run("Premiere", f.testCancelKeepsOtherPremiere)
 	t.Run("ConcurrentMaintenance", f.testConcurrentMaintenanceIsNotShortened)
 	t.Run("ConcurrentPremiere", f.testConcurrentPremiereIsKept)
-	t.Run("PremiereOnOldGateway", f.testPremiereOnOldGateway)
 	t.Run("CorruptedUpload", f.testCorruptedUploadIsNotStored)
 	t.Run("Redirect", f.testRedirectIsNoSuccess)
 	t.Run("Digest", f.testDigestAtBlockBoundaries)

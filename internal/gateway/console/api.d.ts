@@ -1,7 +1,7 @@
 // The fields of the API's documents that the console reads. Package api is the definition.
 declare namespace Api {
   interface Video {
-    id: string; version: string; created_at: string; size: number; sha256: string;
+    id: string; source_name?: string; version: string; created_at: string; size: number; sha256: string;
     duration_seconds: number; segment_count: number; playback_path: string; playback_expires_at: string;
     fragments: string[][]; replicas?: string[]; replica_bytes?: number; warnings?: string[]; replaced?: Version;
   }
@@ -21,7 +21,7 @@ declare namespace Api {
     versions: Version[]; retained_count: number; retained_bytes: number;
   }
   interface PublicFiles {
-    version: string; revision?: string; patterns: string[]; unreferenced: { path: string; size: number; public: boolean }[];
+    version: string; revision?: string; patterns: string[]; hidden_patterns?: string[]; unreferenced: { path: string; size: number; public: boolean }[];
   }
   interface ScheduledCopy {
     fragment: number; node: string; extra: boolean; up: boolean; probability: number; utilization: number;

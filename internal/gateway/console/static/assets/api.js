@@ -61,7 +61,7 @@ export async function getJson(path, signal) {
 }
 
 /** Is getJson, but resolves with undefined if the response has status.
- * @template Document @param {string} path @param {number} status @param {AbortSignal} signal @returns {Promise<Document | undefined>} */
+ * @template Document @param {string} path @param {number} status @param {AbortSignal} [signal] @returns {Promise<Document | undefined>} */
 export function getJsonUnless(path, status, signal) {
   return getJson(path, signal).catch((error) => (hasStatus(error, status) ? undefined : Promise.reject(error)));
 }

@@ -1,5 +1,5 @@
 // The library page: search, upload and delete.
-import { formatIfMatch, formatVideoPath, sendRequest } from "./api.js";
+import { ApiError, formatIfMatch, formatVideoPath, getJsonUnless, hasStatus, sendRequest } from "./api.js";
 import { askConfirmation, create, createButton, createFailure, createRow, createVideoLink, createWrappingTable, setChildren, showError, showNotice, sleep, updateChildren } from "./dom.js";
 import { describeVersion, formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { VideoSearch } from "./search.js";
@@ -7,25 +7,43 @@ import { enqueueUploads, uploadList } from "./upload.js";
 
 const typingDelayMs = 200;
 
-/** @param {Api.Video} video @returns {Promise<boolean>} whether the video was deleted */
+/** Returns undefined for a video that does not exist. @param {string} id @returns {Promise<Api.VersionList | undefined>} */
+function getVersions(id) {
+  return getJsonUnless(`${formatVideoPath(id)}/versions?limit=50`, 404);
+}
+
+/** @param {Api.Video} video @returns {Promise<boolean>} whether the video no longer exists */
 export async function confirmAndDelete(video) {
   const { id, version } = video;
-  if (!(await askConfirmation(`Delete ${id}, with ${describeVersion(video)} and all retained versions? Its running streams end, and it cannot be restored.`, "Delete"))) return false;
-  await sendRequest(formatVideoPath(id), { method: "DELETE", headers: formatIfMatch(version) });
-  showNotice(`Deleted ${id}.`);
+  const listed = await getVersions(id);
+  try {
+    if (listed) {
+      const retained = listed.retained_count > 0 ? ` and ${formatCount(listed.retained_count, "retained version")}` : "";
+      if (!(await askConfirmation(`Delete ${id}, with ${describeVersion(video)}${retained}? Its running streams end, and it cannot be restored.`, "Delete"))) return false;
+      // If-Match covers only the current version, which a replacement and a rollback leave as it was.
+      const isUnseen = (/** @type {Api.Version} */ other) => !listed.versions.some((known) => known.version === other.version);
+      if ((await getVersions(id))?.versions.some(isUnseen)) throw new ApiError(412, "");
+      await sendRequest(formatVideoPath(id), { method: "DELETE", headers: formatIfMatch(version) });
+      showNotice(`Deleted ${id}.`);
+      return true;
+    }
+  } catch (error) {
+    if (!(hasStatus(error, 412) || hasStatus(error, 404)) || (await getVersions(id))) throw error;
+  }
+  showNotice(`${id} had already been deleted.`);
   return true;
 }
 
 /** @param {Api.Video} video @param {() => void} onDelete */
 function createVideoRow(video, onDelete) {
-  return createRow(createVideoLink(video.id), formatDuration(video.duration_seconds), formatBytes(video.size), formatTime(video.created_at),
+  return createRow(create("div", {}, createVideoLink(video.id), video.source_name && create("div", "muted", video.source_name)), formatDuration(video.duration_seconds), formatBytes(video.size), formatTime(video.created_at),
     createButton("Delete", async () => (await confirmAndDelete(video)) && onDelete(), "quiet"));
 }
 
 /** Says how far the search has got. @param {VideoSearch} search */
 function describeProgress({ text, videos, isScanning, scanAfter, scannedCount }) {
   if (!text) return videos.size > 0 ? "" : "No videos yet.";
-  const hint = videos.size === 0 && /(?!\p{ASCII})\p{Letter}/u.test(text) ? " If a video was uploaded without its name, as in v0.6.0, search for the whole file name." : "";
+  const hint = videos.size === 0 && /(?!\p{ASCII})\p{Letter}/u.test(text) ? " If a video was uploaded without its name, search for the whole file name." : "";
   if (scanAfter === undefined) return `${videos.size > 0 ? `${formatCount(videos.size, "video")} found` : `No ID matches “${text}”`}. Searched the whole catalog of ${formatCount(scannedCount, "ID")}.${hint}`;
   if (!isScanning || scanAfter === "") return `Listed IDs that start with “${text}”.`;
   return `Listed all IDs that start with “${text}”, and searched within the first ${formatCount(scannedCount, "ID")}, up to ${scanAfter}.`;

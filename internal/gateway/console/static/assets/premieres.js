@@ -16,12 +16,8 @@ async function writeIfUnchanged(id, displayed, reload, write) {
   const path = `${formatVideoPath(id)}/premiere`;
   try {
     const response = await sendRequest(path, { cache: "no-store", signal: AbortSignal.timeout(15000) }).catch((error) => (hasStatus(error, 404) ? undefined : Promise.reject(error)));
-    const tag = response?.headers.get("ETag")?.replace(/^W\//, ""); // A proxy that compresses makes it weak, and v0.6.0 has none.
-    if (JSON.stringify(await response?.json()) === JSON.stringify(displayed)) {
-      // A gateway of v0.6.0 refuses the conditions, which leaves only the comparison above.
-      return await write(path, tag ? { "If-Match": tag } : response ? {} : { "If-None-Match": "*" }).catch((error) =>
-        (hasStatus(error, 400) && error.message.endsWith("this operation is unconditional") ? write(path, {}) : Promise.reject(error)));
-    }
+    const tag = response?.headers.get("ETag")?.replace(/^W\//, ""); // A proxy that compresses makes it weak.
+    if (JSON.stringify(await response?.json()) === JSON.stringify(displayed)) return await write(path, tag ? { "If-Match": tag } : { "If-None-Match": "*" });
   } catch (error) {
     if (!hasStatus(error, 412)) throw error;
   }

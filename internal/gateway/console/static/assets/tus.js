@@ -47,8 +47,6 @@ export async function sendFile(transfer) {
       /** @type {Api.Video} */
       const video = await getJson(path);
       localStorage.removeItem(resumeKey);
-      // A gateway of v0.6.0 ignores the declared digest.
-      if (video.sha256 !== digest) throw new Error(`The file was damaged in transit, and ${id} is stored with that damage. Upload it again.`);
       return video;
     } catch (error) {
       if (attempt === maxAttempts || !isTemporary(error)) {

@@ -59,7 +59,8 @@ class UploadEntry {
         return this.showResult(await enqueueTask(() => this.transferFile(this.idInput.value)));
       } catch (error) {
         signal.throwIfAborted();
-        if (hasStatus(error, 415) || hasStatus(error, 422)) this.button.onclick = () => this.remove(); // No attempt can have stored such a file.
+        // No attempt can have stored a file that is refused for its content or its precondition.
+        if ([412, 413, 415, 422].some((status) => hasStatus(error, status))) this.button.onclick = () => this.remove();
         this.showForm(true, create("span", "bad", describeError(error)));
       }
     }

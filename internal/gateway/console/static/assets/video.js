@@ -68,6 +68,7 @@ function createRecordCard(video) {
     return [label, create("div", "copyable", input, copy)];
   };
   return createCard("Record", createDefinitions([
+    ...(video.source_name ? [/** @type {[string, string]} */ (["Original name", video.source_name])] : []),
     ["Duration", `${formatDuration(video.duration_seconds)} in ${formatCount(video.segment_count, "segment")}`],
     ["Size", formatBytes(video.size)],
     ["Uploaded", formatTime(video.created_at)],
