@@ -7,6 +7,7 @@ v0.6.0 stalls too. One join of recordings cut at random packets played before th
 
 **Cause** The audio is continuous, so the stream is served as MPEG-TS. Chromium's native HLS player does not skip the gap between the pictures.
 
-**Fix** Open. The earlier fix stays, because its bug affected all players. Remuxing every such stream is untried, and playback of a remux may fail where the audio format changes.
+**Fix** A stream whose pictures pause for over 0.2 s at a join is remuxed, and Chromium's own player then reaches the end. It stays MPEG-TS if its audio format changes, because a remux declares only one, or if the remux refuses it.
+That rest is the player's fault: for the same two recordings, at 48 and 44.1 kHz, it also never ends ffmpeg's HLS on nginx, where it passes the join and stalls at the last frame. hls.js plays vodstore's to the end.
 
-**Test** `TestConcatenationWithAPictureGapNeedsARemux` in `internal/format/media`, an expected failure.
+**Test** `TestConcatenationWithAPictureGapNeedsARemux`, and `TestDamagedAndJoinedMediaPlay/PictureGap` in Chromium's own player.

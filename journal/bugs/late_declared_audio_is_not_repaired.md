@@ -6,10 +6,10 @@
 
 **Cause.** Streams were selected from the first PMT alone.
 
-**Fix.** `selectAddedAudio` adopts the stream, and the remux pads it. Its first timestamp may be the first after a discontinuity.
+**Fix.** `serveLateStream` adopts the stream, and the remux pads it. Its first timestamp may be the first after a discontinuity.
 
 **Test.** `TestAudioOfALaterProgramMapIsServed`.
 
 **Cost.** None.
 
-**Limits.** Audio that the later PMT declares as private data is not detected.
+**Second fix.** Private-data audio was probed only in the first PMT and the first 16 MiB. Every PMT and every private stream is now examined: see [whole-track-inspection.md](../whole-track-inspection.md).

@@ -6,11 +6,20 @@
 
 **Cause** The scanner ignored continuity counters. Damaged frames and the pictures that depend on them are served, and Chromium does not conceal decoding errors.
 
-**Fix** Open. A gap in the counters now gets a warning with its offset and a command that converts the file. A gap at the start of a frame after a PAT is taken for a join.
-A repair would have to omit the pictures up to the next keyframe, and is untried.
+**Fix** The stream is remuxed without the incomplete audio frames, and without the pictures from the loss to the next intact keyframe. The warning remains.
+A gap at the start of a picture removes nothing if the previous packet had stuffing or the counter restarts at 0, and the time step is regular. If most pictures would go, the counters are taken for wrong and none does. If the remux refuses the file, it is served as before.
 
-**Test** `TestLostPacketsGetAWarning`, and `TestPictureAfterALostKeyframeIsNotServed`, an expected failure.
+Files of 12 s lost 1, 7, 16 or 200 packets at a random position. These played to the end in hls.js:
 
-**Cost** A loss of 15 or 16 packets of a stream, modulo 16, gets no warning, as in 1 of those 9 files.
+| Video | Before | Dropping up to the keyframe | Dropping only incomplete pictures |
+| --- | --- | --- | --- |
+| Closed GOPs, with and without B-frames | 15 of 24 | **23 of 24** | Not tried |
+| H.264 with open GOPs | 2 of 12 | 5 of 12 | **7 of 12** |
 
-**What failed** Rejected without a trial: 422. It would restore [lost_packet_refuses_transport_stream](lost_packet_refuses_transport_stream.md), and refuse the 3 files that play.
+**Test** `TestPicturesThatDependOnLostPacketsAreNotServed`, `TestWrongCountersRemoveNoPicture`, `TestDamagedStreamIsAcceptedIfTheRemuxRefusesIt`, and `TestDamagedAndJoinedMediaPlay` in both players.
+
+**Cost** Such a file is encoded twice, because the scan must first show that its audio format is constant. A loss of a multiple of 16 packets of a stream leaves no gap, and was the one failure with closed GOPs.
+
+**Another origin** The rest is Chromium's, which conceals no decoding error. Of 6 files with open GOPs that lacked 7 packets, ffmpeg's HLS on nginx played 1 to the end, and vodstore 4, among them that one.
+
+**What failed** After a recovery point, pictures still name the references of the previous GOP, so dropping those made Chromium fail there, also in two files that play without the repair. Rejected without a trial: 422, which would refuse files that play.

@@ -1,6 +1,6 @@
 # start_in_last_picture_stalls
 
-Open. The cause is in hls.js.
+The fault is that of hls.js, with any origin.
 
 **Found by** a model-run check with real players.
 
@@ -11,7 +11,10 @@ With 6 files and 2 positions each, none of 12 starts played. Completing the swit
 
 **Fix.** None. A page avoids it by seeking at the first `AUDIO_TRACK_SWITCHED` instead of setting `startPosition` (12 of 12). The console's player sets no start position.
 
-**Test.** `TestVideoThatEndsSlightlyEarlyIsPadded`, expected to fail.
+**Another origin.** nginx served ffmpeg's HLS of 12 s with B-frames and separate audio, at 1, 2 and 5 frames/s, as fMP4, as MPEG-TS and from the DASH muxer. From 11.85 s, hls.js stalled in 9 of 9, and Shaka Player ended in 9 of 9. On vodstore, hls.js stalled in 2 of the 3 files.
+Where audio outlasts video by 2.5 s, ffmpeg's video playlist ends with the video, and hls.js ignores the position and plays from 0. vodstore extends that playlist, because Shaka Player would stop early, so there it stalls instead.
+
+**Test.** `TestDamagedAndJoinedMediaPlay/LastPicture` checks the remedy in the manual. `TestVideoThatEndsSlightlyEarlyIsPadded` demanded padding that cannot be built, and is deleted.
 
 **Cost.** None.
 

@@ -37,9 +37,11 @@ type fixture struct {
 	chromium *testbrowser.Process
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithExecutable(t, "") }
+
+func startFixtureWithExecutable(t *testing.T, executable string) *fixture {
 	testcluster.RequireProgram(t, "chromium")
-	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13}), chromium: testbrowser.NewProcess(t)}
+	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13, Executable: executable}), chromium: testbrowser.NewProcess(t)}
 	var err error
 	f.client, err = client.New(client.Config{Gateways: f.cluster.Gateways, Token: f.cluster.Token})
 	require.NoError(t, err)

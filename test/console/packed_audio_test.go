@@ -3,9 +3,7 @@ package console_test
 import (
 	"bytes"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -50,13 +48,4 @@ func (f *fixture) testPackedAudio(t *testing.T) {
 		return record.PlaybackPath
 	}
 	require.Empty(t, playVideo(uploadPackage("packed-audio-playlist", "-f lavfi -i sine=duration=1 -f segment -segment_time 0.6 -segment_list audio.m3u8 %d.mp3")))
-
-	const multivariant = "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",DEFAULT=YES,URI=\"audio.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=200000,AUDIO=\"a\"\nvideo.m3u8\n"
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "master.m3u8"), []byte(multivariant), 0o600))
-	message := playVideo(uploadPackage("packed-audio-ts", "-f lavfi -i testsrc2=size=96x64:duration=1 -c:v libx264 -muxdelay 0 -hls_playlist_type vod video.m3u8"))
-	t.Run("TransportStreamVideo", func(t *testing.T) {
-		if message != "" {
-			t.Skip("known issue packed_mp3_fails_in_native_player: " + message)
-		}
-	})
 }

@@ -67,10 +67,9 @@ func TestLastSegmentOutlastsTheTrimOfItsEditList(t *testing.T) {
 	}
 }
 
-func TestGeneratedPlaylistHasNoVideoTrimmedByAnEditList(t *testing.T) {
+func TestVideoThatIsTrimmedWithinAGOPGetsAWarning(t *testing.T) {
 	t.Parallel()
-	files, warnings := openTrimmedPackage(t, "")
-	if playlist, err := hls.ParsePlaylist("_hls0.m3u8", files["_hls0.m3u8"], 100); err == nil && playlist.References[0].Path == "init-stream0.m4s" {
-		t.Skipf("known issue trimmed_dash_package_stalls_in_hls: the video keeps an edit list that hls.js ignores, with the warnings %q", warnings)
-	}
+	_, warnings := openTrimmedPackage(t, "")
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0], `representation "0" starts 1.3 s after its first keyframe`)
 }

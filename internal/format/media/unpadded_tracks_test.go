@@ -21,14 +21,6 @@ func TestAudioThatEndsSlightlyEarlyIsPadded(t *testing.T) {
 	require.EqualValues(t, 6000, audio.StartTime+audio.SumDurations())
 }
 
-func TestVideoThatEndsSlightlyEarlyIsPadded(t *testing.T) {
-	video := storeBytes(t, buildMP4(newVideoTrack(4), newAudioTrack(6))).demuxRendition(t, 0)
-	require.Equal(t, track.Video, video.Kind)
-	if seconds := video.ToSeconds(video.SumDurations() - int64(video.Samples[len(video.Samples)-1].Duration)); seconds < 6-toleratedUncoveredSeconds {
-		t.Skipf("known issue start_in_last_picture_stalls: the last picture starts at %.1f s of 6 s", seconds)
-	}
-}
-
 func TestRenditionBesideALeadInIsPadded(t *testing.T) {
 	leadIn := newVideoTrack(12)
 	leadIn.editList = mp4.EncodeWords(11000, 1000, 1<<16)

@@ -141,6 +141,9 @@ func (v *validator) addToLadder(l *ladder, r *dash.Representation, rendition int
 	if last := len(references) - 1; r.IsAudioOnly && last > 0 && isSegment(references[last-1]) && references[last].Seconds < minLastAudioSeconds {
 		references = references[:last]
 	}
+	if r.IsVideo() {
+		v.warnAboutTrimmedKeyframe(l, r)
+	}
 	if !r.IsText {
 		references = v.mergeLastSegments(l, references, rendition)
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
@@ -18,6 +19,26 @@ const (
 	// maxMergedBytes limits the copies of segments in one package.
 	maxMergedBytes = 256 << 20
 )
+
+// warnAboutTrimmedKeyframe is for video whose edit list starts within a GOP, as after `ffmpeg -ss … -c copy`.
+// Chromium drops that GOP, and hls.js, which ignores edit lists, may wait for it or for the end.
+func (v *validator) warnAboutTrimmedKeyframe(l *ladder, r *dash.Representation) {
+	const toleratedSeconds = 0.25
+	if r.References[0].Kind != hls.KindInit {
+		return
+	}
+	parser := mp4.NewSegmentParser(v.OpenRange(r.References[0]))
+	trimSeconds := parser.ReadTrimSeconds()
+	if trimSeconds <= toleratedSeconds {
+		return
+	}
+	if t := parser.ReadSegment(v.OpenRange(r.References[slices.IndexFunc(r.References, isSegment)])); t != nil {
+		if seconds := trimSeconds - t.ToSeconds(t.StartTime+int64(t.Samples[0].CompositionOffset)); seconds > toleratedSeconds {
+			l.warnings = append(l.warnings, fmt.Sprintf("the edit list of representation %.40q starts %.1f s after its first keyframe, so Chromium skips to the next one and hls.js may stall; package the source with: %s",
+				r.ID, seconds, track.PackageCommand))
+		}
+	}
+}
 
 // mergeLastSegments replaces the last segments of references by one file that lasts longer than the start that their
 // edit list trims. Browsers apply the edit list and hls.js does not, so it never finds a shorter one in the buffer.

@@ -48,7 +48,8 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp bool) {
 	isTruncated := !hasTimestamp || len(current.frames.pending) > 0
 	if current == s.video {
-		isTruncated = !hasTimestamp || !gap.isAfterEnd && !(gap.isRestart && (gap.isJoin || current.hasRegularStep))
+		isComplete := gap.isAfterEnd || gap.isRestart && (gap.isJoin || current.hasRegularStep)
+		isTruncated = !hasTimestamp || !isComplete
 	}
 	if isTruncated || !gap.isJoin {
 		if s.lossCount++; s.lossCount == 1 {

@@ -46,7 +46,7 @@ func (s *scanner) advanceTime(current *stream, sourceTime int64, p *packet, gap 
 	time, expectedTime := s.applyShift(sourceTime), current.time+current.lastStep
 	deviation := subtractTimes(time, expectedTime)
 	current.hasRegularStep = current.lastStep == 0 || max(deviation, -deviation) <= current.lastStep/2
-	isJoin := false
+	var isJoin bool
 	if current.packetCount == 0 {
 		// An added stream may be the first that shows a discontinuity.
 		skew := subtractTimes(time, s.leading.time)
