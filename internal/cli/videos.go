@@ -87,8 +87,10 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 		output.addRow("Size", fmt.Sprintf("%s (%d bytes)", formatBytes(record.Size), record.Size))
 		output.addRow("SHA-256", record.SHA256)
 		output.addRow("Duration", fmt.Sprintf("%s in %d segments", formatSeconds(record.DurationSeconds), record.SegmentCount))
-		output.addRow("Playlist", connection.Gateway()+record.PlaybackPath)
-		output.addRow("Watch", formatWatchURL(connection, record))
+		if record.PlaybackPath != "" {
+			output.addRow("Playlist", connection.Gateway()+record.PlaybackPath)
+			output.addRow("Watch", formatWatchURL(connection, record))
+		}
 		if retained.RetainedCount > 0 {
 			output.addRow("Earlier versions", formatRetainedSpace(retained))
 		}

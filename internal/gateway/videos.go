@@ -85,10 +85,7 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 	}
 	record := g.describeVideo(placement)
 	g.readManifestFields(request.Context(), placement, record)
-	if caller, _ := g.findPrincipal(request.Header.Get("Authorization")); !caller.isAllowed("GET /v1/videos") {
-		record.Warnings = nil // They name hidden files.
-	}
-	return writeRecord(writer, http.StatusOK, record)
+	return writeRecord(writer, http.StatusOK, g.getCaller(request).redactRecord(record))
 }
 
 // deleteVideo also succeeds for an absent video.
@@ -117,11 +114,12 @@ func (g *gateway) listVideos(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	list := api.VideoList{Videos: make([]api.Video, len(placements))}
-	if query.Get("with_cluster_id") == "true" {
+	if isSet := getBooleanParameter(query, "with_cluster_id"); isSet != nil && *isSet {
 		list.ClusterID = g.node.Credentials.ClusterID
 	}
+	caller := g.getCaller(request)
 	for index, placement := range placements {
-		list.Videos[index] = *g.describeVideo(placement)
+		list.Videos[index] = *caller.redactRecord(g.describeVideo(placement))
 	}
 	return writeJSON(writer, http.StatusOK, list)
 }

@@ -1,8 +1,10 @@
 package console_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -20,6 +22,7 @@ func TestChangesByAnotherClient(t *testing.T) {
 	t.Run("PurgeCountsVersions", f.testStoppedPurgeCountsVersions)
 	t.Run("DeletedRow", f.testRowOfDeletedVideoIsRemoved)
 	t.Run("RefusedUpload", f.testCancelClosesRefusedUpload)
+	t.Run("NoPlaybackPath", f.testRecordWithoutAPlaybackPath)
 	t.Run("OriginalName", f.testOriginalNameIsShown)
 }
 
@@ -91,4 +94,15 @@ func (f *fixture) testOriginalNameIsShown(t *testing.T) {
 	browser.WaitUntil(`document.querySelector(".library").innerText.includes("日本語")`)
 	browser.Do(chromedp.Click(chromedp.CSS(".upload a")))
 	browser.WaitUntil(`/Original name\s+日本語/.test(document.body.innerText)`)
+}
+
+func (f *fixture) testRecordWithoutAPlaybackPath(t *testing.T) {
+	record := *f.demo
+	record.PlaybackPath, record.PlaybackExpiresAt = "", time.Time{}
+	browser := f.openConsole(t, f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Path == "/v1/videos/demo" && json.NewEncoder(writer).Encode(record) == nil
+	}))
+	browser.Do(chromedp.Click(`//a[.="demo"]`))
+	browser.WaitForText("This token cannot play videos.")
+	require.NotRegexp(t, "Public player page|Watch link", testbrowser.Evaluate[string](browser, "document.body.innerText"))
 }

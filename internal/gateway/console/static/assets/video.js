@@ -34,10 +34,11 @@ export function createVideoPage(id, signal) {
 function createContent(video, reload, signal) {
   const { id } = video;
   const actions = create("div", "actions",
-    create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
+    video.playback_path && create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
     createButton("Verify", () => verifyVideo(id)),
     createButton("Delete", async () => (await confirmAndDelete(video)) && location.assign("#/videos"), "danger"));
-  const details = create("div", "stack", createPlayer(video.playback_path, signal), createRecordCard(video));
+  const player = video.playback_path ? createPlayer(video.playback_path, signal) : create("p", "card empty", "This token cannot play videos.");
+  const details = create("div", "stack", player, createRecordCard(video));
   for (const loadCard of [loadVersionsCard, loadFilesCard]) {
     const placeholder = details.appendChild(new Comment());
     loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
@@ -67,16 +68,18 @@ function createRecordCard(video) {
     const copy = isSecureContext && createButton("Copy", () => navigator.clipboard.writeText(input.value).then(() => showNotice(`Copied. The link expires on ${expiry}.`)), "quiet");
     return [label, create("div", "copyable", input, copy)];
   };
+  /** @type {[string, string][]} */
+  const names = video.source_name ? [["Original name", video.source_name]] : [];
+  /** @type {[string, string | HTMLElement][]} */
+  const links = video.playback_path ? [createLink("Watch link", `/watch#${video.playback_path}`), createLink("HLS URL", video.playback_path), ["Links expire", expiry]] : [];
   return createCard("Record", createDefinitions([
-    ...(video.source_name ? [/** @type {[string, string]} */ (["Original name", video.source_name])] : []),
+    ...names,
     ["Duration", `${formatDuration(video.duration_seconds)} in ${formatCount(video.segment_count, "segment")}`],
     ["Size", formatBytes(video.size)],
     ["Uploaded", formatTime(video.created_at)],
     ["Version", create("code", {}, video.version)],
     ["SHA-256", create("code", {}, video.sha256)],
-    createLink("Watch link", `/watch#${video.playback_path}`),
-    createLink("HLS URL", video.playback_path),
-    ["Links expire", expiry],
+    ...links,
   ]), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
 }
 
