@@ -54,3 +54,22 @@ func TestOriginalOfADirectoryCopiedToADiskIsRefused(t *testing.T) {
 	require.NoError(t, launchNode(t, config, mountedFileSystem{original.Crash(faultfs.LoseNothing)}).waitUntilReady(t).stop())
 	require.Equal(t, api.DiskFailed, launchNode(t, config, original).waitUntilReady(t).getStatus(t).Disks[0].State)
 }
+
+func TestRetiredNodeRunsBesideItsReplacement(t *testing.T) {
+	t.Parallel()
+	loaded, retiredDisk, ctx := catalogtest.StartCredentials(t, 1), faultfs.New(), t.Context()
+	client, retiredConfig, config := catalogtest.Open(t, loaded), newConfig(loaded, "storage-0", "/old"), newConfig(loaded, "storage-0", "/new")
+	require.NoError(t, launchNode(t, retiredConfig, retiredDisk).waitUntilReady(t).stop())
+	require.NoError(t, client.RemoveNode(ctx, config.Name, func(cluster.Node) error { return nil }))
+	returned := launchNode(t, retiredConfig, retiredDisk).waitUntilReady(t)
+	require.True(t, returned.getRegistration().IsRetired)
+
+	replacement := launchNode(t, config, faultfs.New()).waitUntilReady(t)
+	require.NoError(t, returned.stop())
+	returned = launchNode(t, retiredConfig, retiredDisk).waitUntilReady(t)
+	require.Contains(t, returned.getRegistration().Name, "storage-0@")
+	require.False(t, returned.needsRegistration(ctx))
+	directories, err := client.GetDataDirectories(ctx, config.Name)
+	require.NoError(t, err)
+	require.Equal(t, replacement.store.ListDirectories(), directories)
+}
