@@ -1,12 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/controller/planner"
@@ -46,10 +48,23 @@ func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes
 	return layout.ExtraCopyFraction, layout.FlashBytes
 }
 
+// getCorrectedBudgetPath names the file in which a kept cluster has the result of correctBudget.
+func getCorrectedBudgetPath(s *scenario.Scenario, clusterDirectory string) string {
+	return filepath.Join(clusterDirectory, fmt.Sprintf("corrected-budget-%d-%v", s.Seed, s.Cluster.ExtraCopyFraction))
+}
+
+// loadCorrectedBudget returns 0 unless an earlier trial has saved its --extra-copy-fraction.
+func loadCorrectedBudget(s *scenario.Scenario, clusterDirectory string) float64 {
+	text, _ := os.ReadFile(getCorrectedBudgetPath(s, clusterDirectory)) // Without it, the corrections are repeated.
+	fraction, _ := strconv.ParseFloat(string(text), 64)
+	return fraction
+}
+
 // applyBudgets sets the flash, the budget for extra copies and the admission reserve.
 func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 	var fraction float64
 	fraction, config.FlashBytes = ConvertBudgets(s)
+	fraction = cmp.Or(loadCorrectedBudget(s, config.Directory), fraction)
 	config.ExtraFlags = map[cluster.Role][]string{}
 	if !isLimitedBySpace(s) || fraction != planner.DefaultConfig.ExtraCopyFraction {
 		config.ExtraFlags[cluster.RoleController] = []string{fmt.Sprint(budgetFlag, fraction)}
@@ -76,6 +91,9 @@ func (t *trial) correctBudget(ctx context.Context) error {
 		layout := prediction.RankReplicas(t.scenario, t.workload)
 		fraction, gain, minFraction = layout.ExtraCopyFraction, correctionGain*layout.MarginalRatio, minBudgetUse*budget
 	}
+	if t.local != nil {
+		fraction = cmp.Or(loadCorrectedBudget(t.scenario, t.local.Directory), fraction)
+	}
 	for correctionCount := 0; ; correctionCount++ {
 		measured, err := t.measureReplicas(ctx)
 		if err != nil {
@@ -83,7 +101,10 @@ func (t *trial) correctBudget(ctx context.Context) error {
 		}
 		canCorrect := t.local != nil && correctionCount < maxBudgetCorrections
 		if measured.LibraryFraction <= budget && (measured.LibraryFraction >= minFraction || !canCorrect) {
-			return nil
+			if t.local == nil {
+				return nil
+			}
+			return os.WriteFile(getCorrectedBudgetPath(t.scenario, t.local.Directory), fmt.Append(nil, fraction), 0o600)
 		}
 		correction := gain * ((1+minBudgetUse)/2*budget - measured.LibraryFraction)
 		if !canCorrect {
