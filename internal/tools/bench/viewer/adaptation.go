@@ -27,11 +27,10 @@ type adaptation struct {
 	session *workload.Session
 	// fast and slow average the throughput, weighted by the download time.
 	fast, slow, latency movingAverage
-	maxBitrate          float64 // from CMSD
-	// Shaka keeps its limitRung until nextChoiceAt.
-	limitRung    int
+	maxBitrate          float64 // from the latest CMSD header that had one
+	// shakaRung does not change before nextChoiceAt.
+	shakaRung    int
 	nextChoiceAt time.Duration
-	usesBuffer   bool // dash.js
 }
 
 // newAdaptation returns nil for a player that does not adapt.
@@ -51,19 +50,42 @@ func newAdaptation(session *workload.Session) *adaptation {
 var cmsdMaxBitrate = regexp.MustCompile(`;\s*mb=(\d+)`)
 
 // addDownload takes a video segment's time to the response header, and the time of its body.
-func (a *adaptation) addDownload(byteCount int, latency, bodyTime time.Duration, cmsd string) {
-	seconds := max(bodyTime, time.Millisecond).Seconds()
-	if a.session.Player.Adaptation == scenario.AdaptationHLSJS {
-		// It almost ignores long latencies, and counts their excess as transfer.
-		a.latency.addSample(latency.Seconds(), math.Sqrt2*math.Exp(-latency.Seconds()*latency.Seconds()/2))
-		seconds += max(0, latency.Seconds()-a.latency.getMean())
-	}
-	a.fast.addSample(8*float64(byteCount)/seconds, seconds)
-	a.slow.addSample(8*float64(byteCount)/seconds, seconds)
-	a.maxBitrate = math.Inf(1)
-	if match := cmsdMaxBitrate.FindStringSubmatch(cmsd); a.session.Player.CMSD && match != nil {
+func (a *adaptation) addDownload(byteCount int, head responseHead, latency, bodyTime time.Duration) {
+	if match := cmsdMaxBitrate.FindStringSubmatch(head.cmsd); a.session.Player.CMSD && match != nil {
 		kbps, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only digits.
 		a.maxBitrate = 1000 * kbps
+	}
+	bitCount, seconds := 8*float64(byteCount), max(bodyTime, time.Millisecond).Seconds()
+	switch a.session.Player.Adaptation {
+	case scenario.AdaptationHLSJS: // Its mean latency almost ignores long ones, whose excess counts as transfer.
+		a.latency.addSample(latency.Seconds(), math.Sqrt2*math.Exp(-latency.Seconds()*latency.Seconds()/2))
+		a.addTransfer(bitCount, seconds+max(0, latency.Seconds()-a.latency.getMean()))
+	case scenario.AdaptationDashJS: // It ignores the latency.
+		a.addTransfer(bitCount, seconds)
+	case scenario.AdaptationShaka: // It may choose after each chunk, and the first one includes the latency.
+		const chunkCount = 8
+		for index := range time.Duration(chunkCount) {
+			a.addTransfer(0, latency.Seconds())
+			a.updateShakaRung(head.receivedAt + bodyTime*index/chunkCount)
+			a.addTransfer(bitCount/chunkCount, seconds/chunkCount)
+			latency = 0
+		}
+	}
+}
+
+func (a *adaptation) addTransfer(bitCount, seconds float64) {
+	if seconds > 0 {
+		a.fast.addSample(bitCount/seconds, seconds)
+		a.slow.addSample(bitCount/seconds, seconds)
+	}
+}
+
+func (a *adaptation) getThroughput() float64 { return min(a.fast.getMean(), a.slow.getMean()) }
+
+func (a *adaptation) updateShakaRung(now time.Duration) {
+	const switchInterval = 8 * time.Second
+	if now >= a.nextChoiceAt && a.getThroughput() > 0 {
+		a.shakaRung, a.nextChoiceAt = a.findRung(0.95*a.getThroughput()), now+switchInterval
 	}
 }
 
@@ -78,42 +100,27 @@ func (a *adaptation) findRung(maxBitrate float64) int {
 }
 
 // selectRung returns the rung of the next request, which is at most intendedRung.
-func (a *adaptation) selectRung(intendedRung, currentRung int, buffered, now time.Duration) int {
+func (a *adaptation) selectRung(intendedRung, currentRung int, buffered time.Duration) int {
 	if a.fast.weight == 0 {
 		return intendedRung
 	}
-	throughput := min(a.fast.getMean(), a.slow.getMean())
+	rung := a.shakaRung
 	switch a.session.Player.Adaptation {
 	case scenario.AdaptationHLSJS:
-		a.limitRung = a.selectHLSJSRung(throughput, currentRung, buffered)
-	case scenario.AdaptationDashJS:
-		a.limitRung = a.selectDashJSRung(throughput, currentRung, buffered)
-	case scenario.AdaptationShaka:
-		const switchInterval = 8 * time.Second
-		if now >= a.nextChoiceAt {
-			a.limitRung, a.nextChoiceAt = a.findRung(0.95*throughput), now+switchInterval
-		}
+		rung = a.selectHLSJSRung(currentRung, buffered)
+	case scenario.AdaptationDashJS: // The download may take at most 70% of the buffer.
+		rung = a.findRung(0.9 * a.getThroughput() * min(1, 0.7*max(1, buffered.Seconds()/video.SegmentSeconds)))
 	}
-	return min(intendedRung, a.limitRung, a.findRung(a.maxBitrate))
+	return min(intendedRung, rung, a.findRung(a.maxBitrate))
 }
 
 // selectHLSJSRung also requires that the segment arrives before the buffer is empty, or else one segment later.
-func (a *adaptation) selectHLSJSRung(throughput float64, currentRung int, buffered time.Duration) (rung int) {
+func (a *adaptation) selectHLSJSRung(currentRung int, buffered time.Duration) (rung int) {
 	for _, allowedStall := range []time.Duration{0, video.SegmentDuration} {
-		usable := throughput * min(1, ((buffered+allowedStall).Seconds()-a.latency.getMean())/video.SegmentSeconds)
+		usable := a.getThroughput() * min(1, ((buffered+allowedStall).Seconds()-a.latency.getMean())/video.SegmentSeconds)
 		if rung = max(a.findRung(0.7*usable), min(currentRung, a.findRung(0.95*usable))); rung > 0 {
 			break
 		}
 	}
 	return rung
-}
-
-// selectDashJSRung follows the throughput while the buffer is short. With a long one, BOLA keeps the rung.
-func (a *adaptation) selectDashJSRung(throughput float64, currentRung int, buffered time.Duration) int {
-	const hybridSwitchBuffer = 12 * time.Second
-	rung := a.findRung(0.9 * throughput)
-	if a.usesBuffer = buffered >= hybridSwitchBuffer || a.usesBuffer && buffered >= hybridSwitchBuffer/2; a.usesBuffer {
-		rung = max(rung, currentRung)
-	}
-	return min(rung, a.findRung(0.7*0.9*throughput*max(1, buffered.Seconds()/video.SegmentSeconds)))
 }

@@ -18,6 +18,8 @@ const (
 	requestTimeout   = 10 * time.Second
 	retryDelay       = time.Second
 	maxPlaylistBytes = 16 << 20
+	// adaptiveBodyTimeout lets an adaptive player finish a paced segment, and learn its rate.
+	adaptiveBodyTimeout = 30 * time.Second
 )
 
 type refusalError struct{ retryAfter time.Duration }
@@ -42,10 +44,13 @@ type responseHead struct {
 	receivedAt time.Duration
 }
 
-// get reads at most maxBytes+1 bytes of path into body.
-func (a *Audience) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, body *bytes.Buffer) (head responseHead, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+// get reads at most maxBytes+1 bytes of path into body. Unless bodyTimeout is 0, it replaces
+// requestTimeout once the header has arrived.
+func (a *Audience) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, bodyTimeout time.Duration, body *bytes.Buffer) (head responseHead, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+path, nil)
 	if err != nil {
 		return head, err
@@ -57,7 +62,9 @@ func (a *Audience) get(ctx context.Context, gateway, path string, header http.He
 	}
 	defer response.Body.Close()
 	head = responseHead{response.Request.URL.Path, response.Header.Get("CMSD-Dynamic"), a.Clock.Now()}
-	body.Reset()
+	if body.Reset(); bodyTimeout > 0 {
+		timer.Reset(bodyTimeout)
+	}
 	if _, err := body.ReadFrom(io.LimitReader(response.Body, int64(maxBytes)+1)); err != nil {
 		return head, err
 	}
@@ -104,7 +111,7 @@ func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway s
 func (v *viewer) fetchPlaylist(ctx context.Context, path string, isStart bool) (body []byte, finalPath string, err error) {
 	var buffer bytes.Buffer
 	err = v.retry(ctx, isStart, func(gateway string) error {
-		head, err := v.get(ctx, gateway, path, nil, maxPlaylistBytes, &buffer)
+		head, err := v.get(ctx, gateway, path, nil, maxPlaylistBytes, 0, &buffer)
 		finalPath = head.finalPath
 		return err
 	})

@@ -32,17 +32,21 @@ func newSharedCache(s *scenario.Scenario) *otter.Cache[segmentKey, struct{}] {
 	})
 }
 
+func (v *viewer) selectRung(buffered time.Duration) int {
+	if v.adaptation == nil {
+		return v.intendedRung
+	}
+	return v.adaptation.selectRung(v.intendedRung, v.rung, buffered)
+}
+
 // fetchSegment fetches the video and the audio of a segment, and returns false only if ctx ends
 // first. buffered is the media that the player has left.
 func (v *viewer) fetchSegment(ctx context.Context, index int, buffered time.Duration) bool {
 	bufferEnd := v.Clock.Now() + buffered
 	if v.session.Video.IsLadder() {
 		v.intendedRung = v.session.SelectRung(v.Scenario, v.random, v.intendedRung, v.requestCount, v.Clock.Now())
-		if v.requestCount++; v.adaptation == nil {
-			v.rung = v.intendedRung
-		} else {
-			v.rung = v.adaptation.selectRung(v.intendedRung, v.rung, buffered, v.Clock.Now())
-		}
+		v.rung = v.selectRung(buffered)
+		v.requestCount++
 	} else if !v.session.Player.SeparateAudio {
 		return v.fetchTrack(ctx, &v.tracks[0], index, bufferEnd, "av")
 	}
@@ -93,7 +97,7 @@ func (v *viewer) fetchFile(ctx context.Context, track *track, index int, bufferE
 			return err
 		}
 		if v.Scenario.SharedCache.Authorize {
-			if _, err := v.get(ctx, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, new(bytes.Buffer)); err != nil {
+			if _, err := v.get(ctx, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, 0, new(bytes.Buffer)); err != nil {
 				return err
 			}
 		}
@@ -117,7 +121,7 @@ func (v *viewer) observeDownload(byteCount int, head responseHead, requestedAt t
 	bodyTime := v.Clock.Now() - head.receivedAt
 	linkTime := v.session.TransferTime * time.Duration(byteCount) / time.Duration(v.session.Video.Renditions[v.session.Rung].SegmentBytes)
 	v.linkDelay = max(0, linkTime-bodyTime)
-	v.adaptation.addDownload(byteCount, head.receivedAt-requestedAt, bodyTime+v.linkDelay, head.cmsd)
+	v.adaptation.addDownload(byteCount, head, head.receivedAt-requestedAt, bodyTime+v.linkDelay)
 }
 
 type segmentBuffers struct {
@@ -131,7 +135,11 @@ func (v *viewer) fetchAndVerify(ctx context.Context, gateway, path string, key s
 		buffers = &segmentBuffers{}
 	}
 	defer v.buffers.Put(buffers)
-	head, err := v.get(ctx, gateway, path, nil, key.rendition.GetSize(key.index), &buffers.received)
+	var bodyTimeout time.Duration
+	if v.adaptation != nil {
+		bodyTimeout = adaptiveBodyTimeout
+	}
+	head, err := v.get(ctx, gateway, path, nil, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
 	if err != nil {
 		return head, err
 	}

@@ -145,7 +145,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 	wasFull, isDrained := false, false
 	for span.FirstSegment+fetchedCount < v.session.Video.SegmentCount {
 		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
-		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung) - video.SegmentDuration
+		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.selectRung(bufferEnd-v.Clock.Now())) - video.SegmentDuration
 		fullLevel := min(refillLevel, scenario.DefaultBuffer-video.SegmentDuration)
 		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
 		dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.linkDelay)
