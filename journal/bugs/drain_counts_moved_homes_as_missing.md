@@ -6,6 +6,6 @@
 
 **Fix.** A presumed absence gives no first count to a version with a running task, as for a new upload.
 
-**Test.** `TestHomeThatARunningDrainHasMovedIsNotCountedAsMissing` failed before.
+**Test.** `TestHomeThatARunningDrainHasMovedIsNotCountedAsMissing` failed before. The black-box drain, run once with each binary, failed before and then reported no missing fragment.
 
 **Wrong guess.** The first reading blamed versions that were deleted during their task.

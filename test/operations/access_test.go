@@ -90,6 +90,11 @@ func (f *fixture) testScopedTokens(t *testing.T) {
 	for scope := range tokens {
 		record := sendRequest(t, http.MethodGet, f.cluster.Gateways[0]+"/v1/videos/private", getHeader(scope), nil).body
 		require.Equal(t, scope != "links", bytes.Contains(record, []byte("contract.pdf")), "the scope %s and the name of a hidden file", scope)
+		for _, path := range []string{"/v1/videos/private", "/v1/videos", "/v1/search?text=private"} {
+			response := sendRequest(t, http.MethodGet, f.cluster.Gateways[0]+path, getHeader(scope), nil)
+			mayPlay := scope != "delete" && scope != "operate" && response.status == http.StatusOK
+			require.Equal(t, mayPlay, bytes.Contains(response.body, []byte("/play/")), "the scope %s and %s", scope, path)
+		}
 	}
 	f.waitForStatus(t, http.StatusConflict, "/v1/videos/private/link?type=mp4", getHeader("links"))
 	f.waitForStatus(t, http.StatusNotFound, "/v1/videos/private/link?type=file&file=contract.pdf", getHeader("links"))

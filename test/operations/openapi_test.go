@@ -42,7 +42,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 		case goType.Kind() == reflect.Struct && goType != reflect.TypeFor[time.Time]():
 			var keys []string
 			for _, field := range reflect.VisibleFields(goType) {
-				if field.Anonymous {
+				if field.Anonymous || field.Tag.Get("json") == "-" {
 					continue
 				}
 				key, _, _ := strings.Cut(field.Tag.Get("json"), ",")

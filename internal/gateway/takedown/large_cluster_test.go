@@ -109,15 +109,16 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 	const nodeCount, changedCount = 100, 40
 	for _, change := range []cluster.Mode{cluster.ModeActive, cluster.ModeDraining, cluster.ModeDrained, "rebuild", "unreported", "undrained", "removed"} {
 		t.Run(string(change), func(t *testing.T) {
-			areDisjoint := false
 			synctest.Test(t, func(t *testing.T) {
 				ids, registered := listSuccessors(createNodes(nodeCount), "film"), createNodes(nodeCount)
-				readerNodes := createNodes(nodeCount)
+				readerNodes, retired := createNodes(nodeCount), cluster.RetiredNodes{}
 				for _, id := range ids[:changedCount] {
 					if registered[id-1].Mode = change; change == "unreported" {
 						registered[id-1].Mode = cluster.ModeDrained
 					} else if change == "undrained" {
 						registered[id-1].Mode, readerNodes[id-1].Mode = cluster.ModeActive, cluster.ModeDrained
+					} else if change == "removed" {
+						retired[id] = cluster.RetiredNode{RetiredAt: time.Now().Add(-markers.RegistryLease).Unix(), MayAnswer: true}
 					}
 				}
 				batch := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}}
@@ -149,20 +150,16 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 						}
 						return &control.WriteMarkersResult{}, nil
 					})
-					err := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, registered).Write(t.Context(), batch)
-					if hasEvidence && err == nil && change == "removed" {
-						areDisjoint = true
-					} else if hasEvidence {
+					writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, registered)
+					writer.ListRetiredNodes = func(context.Context) (cluster.RetiredNodes, error) { return retired, nil }
+					if err := writer.Write(t.Context(), batch); hasEvidence {
 						require.ErrorIs(t, err, catalog.ErrTooFewMarkers, "readCount=%d", readCount)
-					} else if readCount <= 25 && change != "rebuild" {
+					} else if readCount <= 25 && change != "rebuild" && change != "removed" {
 						require.NoError(t, err, "readCount=%d", readCount)
 					}
 					require.True(t, hasEvidence || readCount < nodeCount)
 				}
 			})
-			if areDisjoint {
-				t.Skip("known issue takedown_quorums_can_be_disjoint: the reader counts nodes that have learned neither of their drain nor of their removal")
-			}
 		})
 	}
 }
@@ -185,6 +182,28 @@ func TestRemovedNodesOfARestoredBackupCountTowardNoQuorum(t *testing.T) {
 		}
 		require.NoError(t, writeRemoval(t, "film", nodes, isReachable))
 		require.True(t, pollReachableNodes(t, nodes, isReachable)("film"))
+	})
+}
+
+func TestRemovedNodesBlockRemovalsOnlyWhileAGatewayMayCountThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux, retiredAt := http.NewServeMux(), time.Now().Unix()
+		control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+			return &control.WriteMarkersResult{}, nil
+		})
+		removeVideo := func(mayAnswer bool) error {
+			nodes, retired := createNodes(52), cluster.RetiredNodes{}
+			for _, node := range nodes[12:] {
+				retired[node.ID] = cluster.RetiredNode{RetiredAt: retiredAt, MayAnswer: mayAnswer}
+			}
+			writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes[:12])
+			writer.ListRetiredNodes = func(context.Context) (cluster.RetiredNodes, error) { return retired, nil }
+			return writer.Write(t.Context(), catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}})
+		}
+		require.NoError(t, removeVideo(false))
+		require.ErrorIs(t, removeVideo(true), catalog.ErrTooFewInRange)
+		time.Sleep(markers.RetirementDelay)
+		require.NoError(t, removeVideo(true))
 	})
 }
 
