@@ -79,11 +79,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage in shard {{ $labels.shard }}. Check its disk and memory."
       - alert: VodstoreCatalogAlmostFull
-        expr: vodstore_metadata_database_bytes / vodstore_metadata_quota_bytes > 0.8
+        expr: vodstore_metadata_database_bytes / vodstore_metadata_quota_bytes > 0.6
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."
+          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota. It refuses uploads from 75%."
       - alert: VodstoreDiskNotWritable
         expr: vodstore_storage_disk_writable == 0
         for: 5m
