@@ -21,6 +21,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model"
@@ -254,7 +255,7 @@ func (c *fakeCluster) electLeader() *leader {
 	leadership, err := c.catalog.Campaign(c.t.Context(), cluster.Node{Name: "controller-0"})
 	require.NoError(c.t, err)
 	client, logger := control.NewHTTPClient(c.credentials.NewTLSConfig()), slog.New(slog.NewTextHandler(c.t.Output(), nil))
-	return newLeader("controller-0", c.settings, leadership, client, logger, c.metrics)
+	return newLeader("controller-0", c.settings, leadership, markers.NewWriter(client, nil), client, logger, c.metrics)
 }
 
 // newIdleLeader returns a leader that knows the nodes and runs no loop.

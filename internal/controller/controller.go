@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
@@ -63,6 +64,7 @@ type Process struct {
 	settings Settings
 	catalog  *catalog.Catalog
 	clock    *clustertime.Clock
+	markers  *markers.Writer
 	metrics  *metrics
 	term     atomic.Pointer[leader] // nil on a standby
 }
@@ -99,9 +101,9 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// New adds the controller's procedures to base.Mux, and sets the clock of store.
+// New adds the controller's procedures to base.Mux, and sets the clock and the marker writer of store.
 func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
-	p := &Process{Node: base, settings: settings, catalog: store}
+	p := &Process{Node: base, settings: settings, catalog: store, markers: markers.Attach(store, base.Client)}
 	p.clock = base.NewClusterClock(func(ctx context.Context) []cluster.Node {
 		registered, _ := store.ListNodes(ctx) // After a failure, the metadata members remain.
 		return registered
@@ -156,7 +158,7 @@ func (p *Process) RunTerms(ctx context.Context) error {
 			return err
 		}
 		p.Logger.Info("elected", "incarnation", leadership.Fence.Incarnation, "epoch", leadership.Fence.Epoch)
-		term := newLeader(p.Name, p.settings, leadership, p.Client, p.Logger, p.metrics)
+		term := newLeader(p.Name, p.settings, leadership, p.markers, p.Client, p.Logger, p.metrics)
 		term.clocks.members = p.ListMembers()
 		err = term.run(ctx, func() { p.term.Store(term) })
 		p.term.Store(nil)

@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/controller/replicas"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
@@ -31,6 +32,7 @@ type leader struct {
 	catalog  *catalog.Leadership
 	clock    *pause.Clock
 	logger   *slog.Logger
+	markers  *markers.Writer
 	// isDeposed is set by confirmTerm.
 	isDeposed atomic.Bool
 
@@ -51,8 +53,8 @@ type leader struct {
 	undecodableKeys *undecodableKeys
 }
 
-func newLeader(name string, settings Settings, leadership *catalog.Leadership, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
-	l := &leader{name: name, settings: settings, catalog: leadership, logger: logger, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
+func newLeader(name string, settings Settings, leadership *catalog.Leadership, markerWriter *markers.Writer, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
+	l := &leader{name: name, settings: settings, catalog: leadership, markers: markerWriter, logger: logger, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
 	observer := placementObserver{l, metrics}
 	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
 	l.fleet.GetClusterTime = leadership.Now
@@ -108,12 +110,13 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		startLoops(l.keepAddress, l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run, l.undecodableKeys.forgetChangedKeys)
+		startLoops(l.keepAddress, l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run, l.publishAbandonedWrites, l.undecodableKeys.forgetChangedKeys)
 		// An incomplete catalog would make these act on outdated records.
 		onComplete := sync.OnceFunc(func() { startLoops(l.repairer.Run, l.auditor.Run, l.publisher.Run, l.replicas.Run) })
 		group.Go(func() { l.rebuilder.Run(ctx, onComplete) })
 	})
 	l.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
+		l.markers.SetNodes(nodes)
 		for _, added := range l.fleet.SetNodes(ctx, nodes) {
 			group.Go(func() { l.fleet.RunPolls(added, l.repairer.ReportDamaged) })
 		}

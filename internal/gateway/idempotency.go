@@ -107,7 +107,7 @@ func (g *gateway) runOnce(ctx context.Context, id string, write func() error) (*
 }
 
 func isRecordedRefusal(refusal *api.Problem) bool {
-	return refusal.Status == http.StatusNotFound || refusal.Status == http.StatusConflict || refusal.Status == http.StatusPreconditionFailed
+	return refusal.Status == http.StatusNotFound || refusal.Status == http.StatusConflict || refusal.Status == http.StatusPreconditionFailed || len(refusal.Unmatched) > 0
 }
 
 // setSourceDigest lets serveOnce compare a body that the handler has consumed with that of an overlapping request.

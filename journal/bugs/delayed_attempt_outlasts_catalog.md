@@ -23,7 +23,9 @@
 One or two reads for a keyed write that takes over 4 s. For 3 s after a pause across a recovery, a new write can get 503 ([new_write_refused_after_gateway_pause](new_write_refused_after_gateway_pause.md)).
 During a rebuild, a keyed takedown needs a second attempt. A client that never repeats the challenge must omit its key.
 
-**What remains.** By reading, a key is also lost if the request's own markers all failed and another write published its effect, or if all their nodes were replaced within the 7 days. The controller does not republish keys, which would send up to 5 million of each shard after a change of the ring.
+**Second fix.** A key was still lost if the request's own markers failed and another write published its effect, or if all their nodes were replaced within the 7 days.
+The key is now part of the [pending write](../pending-writes.md) (`TestNoAnswerRevealsAPendingWrite`), and a drain sends all keys to their witnesses before it ends
+(`TestUsedRequestOutlastsTheRemovalOfItsNodesAndTheCatalog`). That is up to 5 million markers for each shard, so a restart does not.
 
 **What failed.** The first version also marked tus uploads without a key, whose URL stands in for one. In `TestAllFeatures`, one that was resumed after a restore got 409 `outcome_unknown`, which ends it for a tus client.
 Unmarking them made such a resumption store a second version.

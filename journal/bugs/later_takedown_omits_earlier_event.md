@@ -1,4 +1,4 @@
-# A takedown does not mark the event of an earlier failed one (open)
+# A takedown does not mark the event of an earlier failed one
 
 **Found by** a model-run check of the fix for [repeated_takedown_loses_purge_event](repeated_takedown_loses_purge_event.md).
 
@@ -8,4 +8,6 @@
 
 **Rejected.** A scan of the shard's notices in every takedown makes bulk takedowns quadratic while the hook fails. An index by video ID needs a new format.
 
-**Test.** `TestPurgeMarksTheNoticeOfAnEarlierFailedPurge` is an expected failure.
+**Fix.** The notice's marker is in the [pending write](../pending-writes.md), which every later write of the video publishes first.
+
+**Test.** `TestPurgeMarksTheNoticeOfAnEarlierFailedPurge` failed before.

@@ -220,10 +220,10 @@ func TestCheckerOfPublicFiles(t *testing.T) {
 		promiseLinearizable: {
 			{refusal}, {readPoster("a")}, {hide, readPoster("b")}, {hide, publish, refusal}, {hide, rollback, readPoster("a")},
 			{hide, publish, rollback, readPoster("a")}, {failedHide, refusal, readPoster("b")}, {hide, failedHide, refusal, catalogLoss, readPoster("b")},
+			{failedHide, refusal, catalogLoss, readPoster("b")},
 		},
-		promiseBytes:     {{readPoster("c")}},
-		promiseWritable:  {{{Kind: kindHide, Status: 503, Error: "failed"}}},
-		issueServedWrite: {{failedHide, refusal, catalogLoss, readPoster("b")}},
+		promiseBytes:    {{readPoster("c")}},
+		promiseWritable: {{{Kind: kindHide, Status: 503, Error: "failed"}}},
 	} {
 		for _, history := range histories {
 			uploads := []operation{newWrite(kindUpload, "a", ""), newWrite(kindUpload, "b", "a")}
@@ -243,9 +243,9 @@ func TestCheckerOfCatalogLosses(t *testing.T) {
 
 	// Each history follows the upload of a.
 	for expected, histories := range map[promise][][]operation{
-		"":               {{failedUpload, catalogLoss, readA}, {failedUpload, readB, catalogLoss, readB}},
-		issueServedWrite: {{failedUpload, readB, catalogLoss, readA}, {failedDelete, absent, catalogLoss, readA}},
+		"": {{failedUpload, catalogLoss, readA}, {failedUpload, readB, catalogLoss, readB}},
 		promiseLinearizable: {
+			{failedUpload, readB, catalogLoss, readA}, {failedDelete, absent, catalogLoss, readA},
 			{newRequest(kindUpload, "b"), catalogLoss, readA}, {failedUpload, readB, catalogLoss, absent},
 			{failedUpload, catalogLoss, readB, readA}, {failedUpload, readB, readA, catalogLoss},
 			{{Kind: kindDelete, Status: 204}, failedDelete, catalogLoss, readA}, {absent, failedDelete, catalogLoss},

@@ -28,9 +28,8 @@ const (
 	promiseSmooth       promise = "stalled streams"
 	promiseAdmitted     promise = "start refused without overload"
 
-	// A violation with knownIssuePrefix is one of the README's known issues. It is logged, and fails no test.
-	knownIssuePrefix         = "known issue "
-	issueServedWrite promise = knownIssuePrefix + "served_write_is_undone"
+	// A violation with knownIssuePrefix is in KNOWN_ISSUES.md. It is logged, and fails no test.
+	knownIssuePrefix = "known issue "
 )
 
 // checker checks a history. It uses nothing but the history and the times of the faults.

@@ -148,14 +148,7 @@ func (c *checker) checkLinearizability() {
 		operations := listOperations(writes, slices.Clone(reads[id]))
 		result := porcupine.CheckOperationsTimeout(model, operations, 5*time.Minute)
 		if result == porcupine.Illegal {
-			isLinearizable := func(writes []*operation, reads []access) bool {
-				return porcupine.CheckOperationsTimeout(model, listOperations(writes, reads), time.Minute) == porcupine.Ok
-			}
-			broken := promiseLinearizable
-			if isLinearizable(c.selectBeforeFirstLoss(writes, reads[id])) && isLinearizable(c.removeUndoableResponses(writes, reads[id])) {
-				broken = issueServedWrite
-			}
-			c.report(broken, findFirstUnexplained(model, operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
+			c.report(promiseLinearizable, findFirstUnexplained(model, operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
 		} else if result != porcupine.Ok {
 			c.violations[promiseLinearizable] = append(c.violations[promiseLinearizable], fmt.Sprintf("the check of %d operations on %s timed out", len(operations), id))
 		}

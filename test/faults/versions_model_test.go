@@ -115,8 +115,7 @@ func (c *checker) checkTakedown(read *operation) {
 	if c.isAfterTakedownTimeout(read) {
 		c.report(promiseTakedown, read, "status %d more than %s after its removal", read.Status, takedownTimeout)
 	} else if slices.ContainsFunc(c.absences[read.ID], func(lookup *operation) bool {
-		return getLatestEffect(upload) < lookup.Call && c.getPurgeDeadline(lookup) < read.Call-int64(takedownTimeout) &&
-			c.findCatalogLoss(lookup.Call) > read.Return // See issueServedWrite.
+		return getLatestEffect(upload) < lookup.Call && c.getPurgeDeadline(lookup) < read.Call-int64(takedownTimeout)
 	}) {
 		c.report(promiseTakedown, read, "status %d more than %s after a lookup has shown its delete", read.Status, purgeTimeout+takedownTimeout)
 	}

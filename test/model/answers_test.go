@@ -20,6 +20,7 @@ func (s *simulation) checkAllAnswers(gatewayIndex int) {
 		if c := s.newClient(step{videoID: id, number: gatewayIndex}); len(c.model.versions) > 0 || id == videoIDs[0] {
 			c.checkListing()
 			c.checkVersions()
+			c.checkDenyList()
 			for index := range c.model.versions {
 				c.checkPlaybackPath(index)
 				c.checkStream(index)
@@ -28,15 +29,22 @@ func (s *simulation) checkAllAnswers(gatewayIndex int) {
 	}
 }
 
-// isAnswer accepts a refusal only during a recovery.
+// isAnswer accepts a refusal only during a recovery, or if a write or an expiry cannot store its markers.
 func (c client) isAnswer(err error) bool {
 	if err == nil || errors.Is(err, catalog.ErrNotFound) {
 		return true
 	}
-	if !errors.Is(err, catalog.ErrUnavailable) || !c.availableAt.IsZero() {
+	if !c.mayRefuse(err, c.model) {
 		c.reportViolation("failed request: %s, video %s: %v", c.Name, c.model.id, err)
 	}
 	return false
+}
+
+func (s *simulation) mayRefuse(err error, models ...*videoModel) bool {
+	if errors.Is(err, catalog.ErrTooFewMarkers) && len(s.fleet.listNodes(false)) > video.ParityFragments && slices.ContainsFunc(models, (*videoModel).mayHavePendingWrite) {
+		return true
+	}
+	return errors.Is(err, catalog.ErrUnavailable) && s.availableAt.IsZero()
 }
 
 func (c client) checkAnswer(isRight func(*videoState) bool, format string, arguments ...any) {
@@ -60,9 +68,6 @@ func (c client) checkListing() {
 	if c.availableAt.IsZero() { // A listing needs every shard.
 		c.logEvent("the catalog answers")
 		c.availableAt = time.Now()
-		for _, model := range c.videos { // Gateways have answered from what they knew before the loss.
-			model.forgetAnswers()
-		}
 	}
 	listed := c.getIndex(append(placements, nil)[0])
 	c.checkAnswer(func(state *videoState) bool { return state.getCurrent() == listed }, "the listing has v%d", listed)
@@ -81,7 +86,7 @@ func (c client) checkVersions() (current int, retained []int, isAnswered bool) {
 		current, records = c.model.findVersion(currentRecord.Version), append(records, *currentRecord)
 	}
 	c.checkAnswer(func(state *videoState) bool {
-		for index, version := range state {
+		for index, version := range state.versions {
 			if !version.allowsPresence(index == current || slices.Contains(retained, index)) {
 				return false
 			}
@@ -100,9 +105,21 @@ func (c client) checkPublicFiles(record *video.Record) {
 	if patterns, err := c.catalog.GetPublicPatterns(c.ctx, record.Reference()); c.isAnswer(err) {
 		index := c.model.findVersion(record.Version)
 		c.checkAnswer(func(state *videoState) bool {
-			return len(patterns) == 0 && !state[index].isRequired() || slices.Equal(patterns, formatPatterns(state[index].patternsID))
+			return len(patterns) == 0 && !state.versions[index].isRequired() || slices.Equal(patterns, formatPatterns(state.versions[index].patternsID))
 		}, "v%d has %d public files, first %q", index, len(patterns), patterns[:min(1, len(patterns))])
 	}
+}
+
+func (c client) checkDenyList() {
+	stored, err := c.catalog.GetVideoState(c.ctx, c.model.id)
+	if !c.isAnswer(err) {
+		return
+	}
+	var isHidden [len(hiddenFiles)]bool
+	for index, path := range hiddenFiles {
+		isHidden[index] = stored.DenyList != nil && stored.DenyList.NewMatcher().Hides(path)
+	}
+	c.checkAnswer(func(state *videoState) bool { return state.isHidden == isHidden }, "the deny list hides %v", isHidden)
 }
 
 // checkHomes allows an absent home for a fragment that was on a wiped disk, and for one that had
@@ -146,7 +163,7 @@ func (c client) checkPlaybackPath(index int) {
 	if placement, err := c.catalog.GetVideoSince(c.ctx, c.model.id, uploaded.CreatedAt); c.isAnswer(err) {
 		played := c.getIndex(placement)
 		c.checkAnswer(func(state *videoState) bool {
-			if state[index].isRevoked {
+			if state.versions[index].isRevoked {
 				return played == noVersion
 			}
 			return played == state.getCurrent()
@@ -161,25 +178,27 @@ func (c client) checkStream(index int) {
 		return
 	}
 	isRemoved, err := c.isVersionRemoved(uploaded.Reference())
-	// A gateway needs a poll to notice the end of a recovery.
-	if err != nil && time.Since(c.availableAt) < takedownDelay || !c.isAnswer(err) {
+	// A gateway needs a poll to notice the end of a recovery, or that a removal is no longer pending.
+	mayBePending := errors.Is(err, catalog.ErrTooFewMarkers) && !c.model.isRequired(uploaded.Version) &&
+		slices.ContainsFunc(c.fleet.nodes, func(node *storageNode) bool { return time.Since(node.startedAt) <= 2*takedownPollInterval })
+	if mayBePending || err != nil && time.Since(c.availableAt) < takedownDelay || !c.isAnswer(err) {
 		return
 	}
 	if isRemoved && !c.wasRefused[uploaded.Version] {
-		c.checkAnswer(func(state *videoState) bool { return !state[index].isRequired() }, "streams of v%d are refused", index)
+		c.checkAnswer(func(state *videoState) bool { return !state.versions[index].isRequired() }, "streams of v%d are refused", index)
 		c.wasRefused[uploaded.Version] = true
 	} else if !isRemoved {
 		// A gateway that missed a takedown just before the loss of the catalog is cut off from it until the recovery ends.
 		mayBeCutOff := !c.wasRefused[uploaded.Version] && c.isRecoveryRecent()
 		isAllowed := func(state *videoState) bool {
-			return state[index].role != roleAbsent || time.Since(state[index].changedAt) <= takedownDelay
+			return state.versions[index].role != roleAbsent || time.Since(state.versions[index].changedAt) <= takedownDelay
 		}
 		c.checkAnswer(func(state *videoState) bool {
-			return isAllowed(state) || mayBeCutOff && state[index].changedAt.Before(c.lostAt)
+			return isAllowed(state) || mayBeCutOff && !state.versions[index].changedAt.After(c.lostAt)
 		}, "streams of v%d continue", index)
 		// This excludes no state, because the recovery may yet apply a takedown that failed long ago.
-		if len(c.model.visible.selectStates(func(state *videoState) bool {
-			return isAllowed(state) || c.cutOffAt.Sub(state[index].changedAt) <= takedownPollInterval
+		if len(c.model.states.selectStates(func(state *videoState) bool {
+			return isAllowed(state) || c.cutOffAt.Sub(state.versions[index].changedAt) <= takedownPollInterval
 		})) == 0 {
 			c.reportViolation("wrong answer: %s has missed the takedown of v%d of video %s, although it has polled since", c.Name, index, c.model.id)
 		}

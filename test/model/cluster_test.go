@@ -54,6 +54,7 @@ type simulation struct {
 	isHookDown     atomic.Bool
 	// duringPause runs between the commit and the markers of a client's next write.
 	duringPause func()
+	isWriting   bool
 
 	backups     [][]byte
 	memberDisk  memoryetcd.History // of a metadata member that has stopped

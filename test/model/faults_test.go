@@ -3,8 +3,8 @@ package model_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,7 +42,7 @@ func listIDs(nodes []*storageNode) string {
 // listHolders returns the nodes with a file of a version that may be the video's current one.
 func (c client) listHolders() (holders []*storageNode) {
 	isCurrent := map[video.Version]bool{}
-	for state := range c.model.visible {
+	for state := range c.model.states {
 		if index := state.getCurrent(); index != noVersion {
 			isCurrent[c.model.versions[index].Version] = true
 		}
@@ -135,11 +135,14 @@ func (s *simulation) failNextWrite(isFatal bool) {
 }
 
 // pauseNextWrite returns the action that holds back the markers of a client's next write until
-// loseCatalog has run and, if enough nodes are up, the rebuild has ended.
+// loseCatalog has run and, if enough nodes are up, the rebuild has ended. A third of the steps read first.
 func pauseNextWrite(loseCatalog func(client, step)) func(client, step) {
 	return func(c client, current step) {
 		c.duringPause = func() {
 			c.logEvent("the gateway is paused")
+			if current.number%3 == 1 {
+				c.checkAllAnswers(current.number / 3)
+			}
 			loseCatalog(c, current)
 			c.waitAndCheck(maxPause, func() bool { return !c.availableAt.IsZero() })
 		}
@@ -155,7 +158,7 @@ func (c client) stopNodesDuringNextWrite(current step) {
 }
 
 func (s *simulation) applyPause(ctx context.Context) {
-	if ctx.Value(clientKey{}) != nil && s.duringPause != nil {
+	if ctx.Value(clientKey{}) != nil && s.isWriting && s.duringPause != nil {
 		run := s.duringPause
 		s.duringPause = nil
 		run()
@@ -164,9 +167,9 @@ func (s *simulation) applyPause(ctx context.Context) {
 
 func (s *simulation) writeBackup(step) {
 	var backup bytes.Buffer
-	if _, err := s.store.Connect().WriteBackup(s.t.Context(), clusterID, &backup); err == nil {
+	if _, err := s.gateways[0].catalog.WriteBackup(s.t.Context(), clusterID, &backup); err == nil {
 		s.backups = append(s.backups, backup.Bytes())
-	} else if !errors.Is(err, catalog.ErrUnavailable) || !s.availableAt.IsZero() {
+	} else if !s.mayRefuse(err, slices.Collect(maps.Values(s.videos))...) {
 		s.reportViolation("failed request: backup: %v", err)
 	}
 }
@@ -178,7 +181,6 @@ func (s *simulation) replaceCatalog(history memoryetcd.History, runCommand func(
 	}
 	s.lostAt, s.availableAt, s.memberDisk = time.Now(), time.Time{}, nil
 	for _, model := range s.videos {
-		model.forgetAnswers()
 		for _, uploaded := range model.versions {
 			uploaded.mayBeAmbiguous = !uploaded.isAcknowledged
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -76,5 +77,14 @@ func (key purgeHookServer) RoundTrip(request *http.Request) (*http.Response, err
 	}
 	model := s.videos[event.VideoID]
 	model.update(func() { model.purgeHookCalledAt = time.Now() })
+	if event.Event != catalog.EventFilesChanged {
+		err := model.checkAnswer(func(state *videoState) bool {
+			index := slices.IndexFunc(model.versions, func(uploaded *uploadedVersion) bool { return uploaded.Version.String() == event.Version })
+			return !state.versions[index].isRequired()
+		})
+		if err != nil {
+			s.reportViolation("wrong answer: the purge hook got %+v; %v", event, err)
+		}
+	}
 	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
 }

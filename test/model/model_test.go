@@ -1,8 +1,10 @@
 package model_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -51,13 +53,18 @@ func (s versionState) allowsPresence(isPresent bool) bool {
 	return !s.isRequired()
 }
 
-// videoState is one possible state of a video ID. Versions are indexed in the order of their uploads.
-type videoState [maxVersionCount]versionState
+// videoState is one possible state of a video ID.
+type videoState struct {
+	// versions are in the order of their uploads.
+	versions [maxVersionCount]versionState
+	// isHidden says which of hiddenFiles are on the deny list.
+	isHidden [len(hiddenFiles)]bool
+}
 
 const noVersion = -1
 
 func (s *videoState) getCurrent() int {
-	for index, version := range s {
+	for index, version := range s.versions {
 		if version.role == roleCurrent {
 			return index
 		}
@@ -66,8 +73,8 @@ func (s *videoState) getCurrent() int {
 }
 
 func (s *videoState) setRole(index int, next role) {
-	if index != noVersion && s[index].role != next {
-		s[index].role, s[index].changedAt = next, time.Now()
+	if index != noVersion && s.versions[index].role != next {
+		s.versions[index].role, s.versions[index].changedAt = next, time.Now()
 	}
 }
 
@@ -79,7 +86,7 @@ func (s *videoState) makeCurrent(index int) {
 // purgeVersion never leaves a video without a current version. If the version is current, by a rollback
 // that failed, then that rollback has not taken effect.
 func (s *videoState) purgeVersion(index, current int) {
-	if s[index].role == roleCurrent {
+	if s.versions[index].role == roleCurrent {
 		s.makeCurrent(current)
 	}
 	s.setRole(index, roleAbsent)
@@ -88,7 +95,7 @@ func (s *videoState) purgeVersion(index, current int) {
 func (s *videoState) deleteVersions(versionCount int) {
 	for index := range versionCount {
 		s.setRole(index, roleAbsent)
-		s[index].isRevoked = true
+		s.versions[index].isRevoked = true
 	}
 }
 
@@ -96,16 +103,16 @@ func (s *videoState) deleteVersions(versionCount int) {
 func (s *videoState) interruptDelete(versionCount int) {
 	before := *s
 	s.deleteVersions(versionCount)
-	for index, version := range before {
+	for index, version := range before.versions {
 		if version.role == roleRetained || version.role == roleLeftOver {
-			s[index].role = roleLeftOver
+			s.versions[index].role = roleLeftOver
 		}
 	}
 }
 
 func (s videoState) String() string {
 	var parts []string
-	for index, version := range s {
+	for index, version := range s.versions {
 		switch {
 		case version.role == roleCurrent:
 			parts = append(parts, fmt.Sprintf("v%d current, patterns %d", index, version.patternsID))
@@ -115,7 +122,7 @@ func (s videoState) String() string {
 			parts = append(parts, fmt.Sprintf("v%d deleted", index))
 		}
 	}
-	return "{" + strings.Join(parts, "; ") + "}"
+	return fmt.Sprintf("{%s; hidden %v}", strings.Join(parts, "; "), s.isHidden)
 }
 
 type stateSet map[videoState]bool
@@ -141,17 +148,17 @@ func joinStates(first, second stateSet) stateSet {
 	return joined
 }
 
-// videoModel holds the states that a video ID may have. A write that fails may take effect, and a
-// loss of the catalog may undo it even after it was seen. An acknowledged write is never undone.
+// videoModel holds the states that a video ID may have. A write that fails may take effect. One that
+// was acknowledged or seen is never undone, so a loss of the catalog does not appear here.
 type videoModel struct {
 	id string
 
 	mutex sync.Mutex // for the storage nodes, which check each deletion while a client writes
-	// durable holds the states that the writes allow, and visible those that also fit the answers
-	// since the last loss of the catalog.
-	durable, visible stateSet
-	lossCount        int
-	versions         []*uploadedVersion
+	// states holds those that fit all writes and answers.
+	states stateSet
+	// hasUnconfirmedWrite means that a write is running or has failed, so that a read may need storage nodes.
+	hasUnconfirmedWrite bool
+	versions            []*uploadedVersion
 	// The purge hook must be called after the last acknowledged takedown.
 	takenDownAt, purgeHookCalledAt time.Time
 }
@@ -164,7 +171,7 @@ type uploadedVersion struct {
 }
 
 func newVideoModel(id string) *videoModel {
-	return &videoModel{id: id, durable: stateSet{{}: true}, visible: stateSet{{}: true}}
+	return &videoModel{id: id, states: stateSet{{}: true}}
 }
 
 func (m *videoModel) update(change func()) {
@@ -185,12 +192,13 @@ func (m *videoModel) findVersion(version video.Version) int {
 // checkAnswer keeps the states in which an answer is right. It fails if there is none.
 func (m *videoModel) checkAnswer(isRight func(*videoState) bool) (err error) {
 	m.update(func() {
-		if remaining := m.visible.selectStates(isRight); len(remaining) > 0 {
-			m.visible = remaining
+		if remaining := m.states.selectStates(isRight); len(remaining) > 0 {
+			m.states = remaining
 			return
 		}
-		for state := range m.visible {
-			err = fmt.Errorf("expected one of %d states, such as %s", len(m.visible), state)
+		err = errors.New("the outcome of the last write contradicts an answer during it")
+		for state := range m.states {
+			err = fmt.Errorf("expected one of %d states, such as %s", len(m.states), state)
 		}
 	})
 	return err
@@ -207,36 +215,38 @@ const (
 // trackWrite allows effect while send runs, and afterwards as far as its outcome does. A write
 // that fails may also have one of partialEffects.
 func (m *videoModel) trackWrite(effect func(*videoState), partialEffects []func(*videoState), send func() outcome) {
-	var durable, visible [3]stateSet // by outcome
-	listOutcomes := func(before stateSet) [3]stateSet {
-		after := before.applyEffect(effect)
-		unknown := joinStates(before, after)
-		for _, partialEffect := range partialEffects {
-			unknown = joinStates(unknown, before.applyEffect(partialEffect))
-		}
-		return [3]stateSet{outcomeUnknown: unknown, outcomeApplied: after, outcomeRejected: before}
-	}
+	var allowed [3]stateSet // by outcome
 	m.update(func() {
-		durable, visible = listOutcomes(m.durable), listOutcomes(m.visible)
-		m.durable, m.visible = durable[outcomeUnknown], visible[outcomeUnknown]
+		after := m.states.applyEffect(effect)
+		unknown := joinStates(m.states, after)
+		for _, partialEffect := range partialEffects {
+			unknown = joinStates(unknown, m.states.applyEffect(partialEffect))
+		}
+		allowed = [3]stateSet{outcomeUnknown: unknown, outcomeApplied: after, outcomeRejected: m.states}
+		m.states, m.hasUnconfirmedWrite = unknown, true
 	})
-	lossCount := m.lossCount
 	result := send()
-	if m.lossCount != lossCount {
-		visible = durable
-	}
-	m.update(func() { m.durable, m.visible = durable[result], visible[result] })
+	m.update(func() { // Reads during the write may have excluded states.
+		m.states = m.states.selectStates(func(state *videoState) bool { return allowed[result][*state] })
+		m.hasUnconfirmedWrite = result != outcomeApplied
+	})
 }
 
-func (m *videoModel) forgetAnswers() {
-	m.update(func() { m.visible, m.lossCount = m.durable, m.lossCount+1 })
+func (m *videoModel) mayHavePendingWrite() (mayHave bool) {
+	m.update(func() {
+		for state := range m.states {
+			mayHave = mayHave || slices.ContainsFunc(state.versions[:], func(version versionState) bool { return version.role != roleAbsent && !version.isRequired() })
+		}
+		mayHave = mayHave || m.hasUnconfirmedWrite
+	})
+	return mayHave
 }
 
 // isRequired reports whether version must be served in every possible state.
 func (m *videoModel) isRequired(version video.Version) (isRequired bool) {
 	m.update(func() {
 		index := m.findVersion(version)
-		isRequired = index != noVersion && len(m.visible.selectStates(func(state *videoState) bool { return !state[index].isRequired() })) == 0
+		isRequired = index != noVersion && len(m.states.selectStates(func(state *videoState) bool { return !state.versions[index].isRequired() })) == 0
 	})
 	return isRequired
 }

@@ -23,11 +23,10 @@ func (c client) isVersionRemoved(reference video.Reference) (bool, error) {
 	if _, isOpen := c.openVersions.references.Load(reference); isOpen {
 		return false, nil
 	}
-	if c.takedowns.CheckRemovals(reference) != nil {
-		return true, nil //nolint:nilerr // The error is the answer.
+	lookupStartedAt, err := time.Now(), c.takedowns.CheckRemovals(reference)
+	if err == nil {
+		_, err = c.catalog.GetVersion(c.ctx, reference)
 	}
-	lookupStartedAt := time.Now()
-	_, err := c.catalog.GetVersion(c.ctx, reference)
 	if err == nil {
 		c.openVersions.references.Store(reference, nil)
 		err = c.takedowns.Track(reference, lookupStartedAt)

@@ -27,17 +27,19 @@ const skewOperatorClock = "skew-operator-clock"
 
 // actions do nothing where they do not apply, so every subsequence of a schedule is valid.
 var actions = map[string]func(client, step){
-	"upload":              func(c client, current step) { c.uploadVersion(current, video.Precondition{}) },
-	"upload-if-absent":    func(c client, current step) { c.uploadVersion(current, video.Precondition{IfNoneMatch: "*"}) },
-	"abandon-upload":      func(c client, current step) { c.beginUpload(current) },
-	"roll-back":           client.rollBackVideo,
-	"purge":               client.purgeVersion,
-	"delete":              client.deleteVideo,
-	"publish":             client.publishFiles,
-	"hide-in-retained":    client.hideFilesOfRetainedVersion,
-	"hide-during-rebuild": client.hideFilesDuringRebuild,
-	"add-extra-copy":      client.addExtraCopy,
-	"publish-repeatedly":  client.publishFilesRepeatedly,
+	"upload":                func(c client, current step) { c.uploadVersion(current, video.Precondition{}) },
+	"upload-if-absent":      func(c client, current step) { c.uploadVersion(current, video.Precondition{IfNoneMatch: "*"}) },
+	"upload-when-available": client.uploadWhenAvailable,
+	"abandon-upload":        func(c client, current step) { c.beginUpload(current) },
+	"roll-back":             client.rollBackVideo,
+	"purge":                 client.purgeVersion,
+	"delete":                client.deleteVideo,
+	"publish":               client.publishFiles,
+	"hide-in-retained":      client.hideFilesOfRetainedVersion,
+	"hide-during-rebuild":   client.hideFileDuringRebuild,
+	"toggle-hide":           client.toggleHiddenFile,
+	"add-extra-copy":        client.addExtraCopy,
+	"publish-repeatedly":    client.publishFilesRepeatedly,
 
 	"stop-holders":    func(c client, _ step) { c.stopStorageNodes(c.listHolders()) },
 	"replace-holders": func(c client, _ step) { c.replaceNodes(c.listHolders()) },
@@ -117,7 +119,7 @@ func parseSchedule(text string) (steps schedule, err error) {
 
 // An action's share of a list is its probability.
 var (
-	writeActions = strings.Fields("upload upload upload upload upload-if-absent abandon-upload roll-back roll-back purge delete delete publish publish hide-in-retained upload add-extra-copy")
+	writeActions = strings.Fields("upload upload upload upload upload-if-absent abandon-upload roll-back roll-back purge delete delete publish publish hide-in-retained toggle-hide toggle-hide upload add-extra-copy")
 	faultActions = strings.Fields("stop-holders stop-nodes start-nodes replace-holders replace-fleet wipe-disk skew-clock skew-clock " + skewOperatorClock +
 		" stop-purge-hook delay-responses restart-controller rebuild-while-running lose-response interrupt-write wait wait wait")
 )
@@ -174,7 +176,7 @@ func generateSchedule(seed int) (steps schedule) {
 		addStep("wait", "wait", "wait", "")
 		addTraffic(3)
 		addStep("start-nodes")
-		addStep("wait", "wait", "publish-repeatedly", "")
+		addStep("wait", "wait", "publish-repeatedly", "upload-when-available", "")
 	}
 	steps = append(steps, step{"converge", videoIDs[0], 300})
 	for _, id := range videoIDs {

@@ -6,22 +6,17 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
-var hiddenPatterns = []string{"poster-*.jpg"}
+var hiddenFiles = [...]string{"thumbnails/0000.jpg", "thumbnails/0001.jpg", "thumbnails/0002.jpg"}
 
 // formatPatterns returns the public files that patternsID stands for. ID 0 has none, and an odd ID has 300.
-// A negative ID has those of its absolute value, without hiddenPatterns.
 func formatPatterns(patternsID int) []string {
 	if patternsID == 0 {
 		return nil
-	} else if patternsID < 0 {
-		return video.ExcludePatterns(formatPatterns(-patternsID), hiddenPatterns)
 	}
 	patterns := []string{fmt.Sprintf("poster-%d.jpg", patternsID)}
 	for index := range 299 * (patternsID % 2) {
@@ -55,6 +50,8 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 	var err error
 	sentAt := time.Now()
 	c.model.trackWrite(effect, partialEffects, func() outcome {
+		c.isWriting = true
+		defer func() { c.isWriting = false }()
 		switch err = send(); {
 		case err == nil:
 			return outcomeApplied
@@ -108,10 +105,10 @@ func (c client) uploadVersion(current step, precondition video.Precondition) {
 	}
 	uploaded, patternsID := c.model.versions[index], current.number/2%4%3
 	isRejected := func(state *videoState) bool { return precondition.IfNoneMatch != "" && state.getCurrent() != noVersion }
-	mayBeAccepted := len(c.model.visible.selectStates(isRejected)) < len(c.model.visible)
+	mayBeAccepted := len(c.model.states.selectStates(isRejected)) < len(c.model.states)
 	uploaded.isAcknowledged = c.sendWrite(fmt.Sprintf("upload of v%d", index), func(state *videoState) {
 		state.makeCurrent(index)
-		state[index].patternsID = patternsID
+		state.versions[index].patternsID = patternsID
 	}, isRejected, func() error {
 		_, err := c.catalog.CommitUploadWithOptions(c.ctx, uploaded.Record, catalog.CommitOptions{
 			Precondition: precondition, RetainReplacedFor: retention, PublicPatterns: formatPatterns(patternsID),
@@ -121,6 +118,14 @@ func (c client) uploadVersion(current step, precondition video.Precondition) {
 	if uploaded.isAcknowledged && !mayBeAccepted {
 		c.reportViolation("wrong answer: an upload with If-None-Match replaced video %s", c.model.id)
 	}
+}
+
+// uploadWhenAvailable precedes most of what the controller does after a rebuild.
+func (c client) uploadWhenAvailable(current step) {
+	for deadline := time.Now().Add(time.Minute); c.availableAt.IsZero() && time.Now().Before(deadline); c.checkListing() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.uploadVersion(current, video.Precondition{})
 }
 
 // drawRetainedVersion returns noVersion unless the catalog lists one.
@@ -135,7 +140,7 @@ func (c client) drawRetainedVersion(current step) int {
 func (c client) rollBackVideo(current step) {
 	if index := c.drawRetainedVersion(current); index != noVersion {
 		c.sendWrite(fmt.Sprintf("rollback to v%d", index), func(state *videoState) { state.makeCurrent(index) },
-			func(state *videoState) bool { return !state[index].isRequired() },
+			func(state *videoState) bool { return !state.versions[index].isRequired() },
 			func() error {
 				_, _, err := c.catalog.RollBack(c.ctx, c.model.versions[index].Reference(), video.Precondition{}, retention)
 				return err
@@ -165,8 +170,11 @@ func (c client) purgeVersion(current step) {
 
 // deleteVideo is also sent while the catalog is being recovered.
 func (c client) deleteVideo(step) {
-	index, _, _ := c.checkVersions()
-	versionCount := len(c.model.versions)
+	c.checkVersions()
+	index, versionCount := noVersion, len(c.model.versions)
+	for state := range c.model.states {
+		index = state.getCurrent() // sendTakedown checks that every state has it.
+	}
 	c.sendTakedown("delete", index, func(state *videoState) { state.deleteVersions(versionCount) }, func() error {
 		if err := c.catalog.DeleteVideo(c.ctx, c.model.id); !errors.Is(err, catalog.ErrNotFound) {
 			return err
@@ -183,10 +191,10 @@ func (c client) drawPatternsID(current step) int {
 // sendPatterns is a takedown only if the version has public files.
 func (c client) sendPatterns(index, patternsID int, send func() error) {
 	hiddenIndex := index
-	if len(c.model.visible.selectStates(func(state *videoState) bool { return state[index].patternsID == 0 })) > 0 {
+	if len(c.model.states.selectStates(func(state *videoState) bool { return state.versions[index].patternsID == 0 })) > 0 {
 		hiddenIndex = noVersion
 	}
-	c.sendTakedown(fmt.Sprintf("change of v%d to patterns %d", index, patternsID), hiddenIndex, func(state *videoState) { state[index].patternsID = patternsID }, send)
+	c.sendTakedown(fmt.Sprintf("change of v%d to patterns %d", index, patternsID), hiddenIndex, func(state *videoState) { state.versions[index].patternsID = patternsID }, send)
 }
 
 func (c client) hideFilesOfRetainedVersion(current step) {
@@ -194,30 +202,61 @@ func (c client) hideFilesOfRetainedVersion(current step) {
 	if index == noVersion || !c.model.isRequired(c.model.versions[index].Version) {
 		return
 	}
-	reference, patternsID := c.model.versions[index].Reference(), c.drawPatternsID(current)
-	placement, placementErr := c.catalog.GetVersion(c.ctx, reference)
-	patterns, patternsErr := c.catalog.GetPublicPatterns(c.ctx, reference)
-	require.NoError(c.t, errors.Join(placementErr, patternsErr))
+	patternsID := c.drawPatternsID(current)
 	c.sendPatterns(index, patternsID, func() error {
-		return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func(ctx context.Context) error {
-			return c.catalog.SwapPublicPatterns(ctx, &placement.Record, patterns, formatPatterns(patternsID))
+		return c.catalog.EditPublicPatterns(c.ctx, c.model.id, video.Precondition{}, func(_ context.Context, versions []catalog.VersionPatterns) error {
+			for position := range versions {
+				if versions[position].Record.Version == c.model.versions[index].Version {
+					versions[position].Patterns = formatPatterns(patternsID)
+				}
+			}
+			return nil
 		})
 	})
 }
 
-func (c client) hideFilesDuringRebuild(step) {
-	if _, _, isAnswered := c.checkVersions(); isAnswered {
+// sendHide is a takedown only if the current version serves the file.
+func (c client) sendHide(fileIndex int, send func() error) {
+	index := noVersion
+	for state := range c.model.states {
+		if index = state.getCurrent(); index == noVersion || state.isHidden[fileIndex] || state.versions[index].patternsID%2 == 0 {
+			index = noVersion
+			break
+		}
+	}
+	c.sendTakedown("hide of "+hiddenFiles[fileIndex], index, func(state *videoState) { state.isHidden[fileIndex] = true }, send)
+}
+
+func (c client) hideFileDuringRebuild(current step) {
+	if _, _, isAnswered := c.checkVersions(); !isAnswered {
+		fileIndex := current.number % len(hiddenFiles)
+		c.sendHide(fileIndex, func() error { return c.catalog.HideDuringRebuild(c.ctx, c.model.id, hiddenFiles[fileIndex:][:1]) })
+	}
+}
+
+func (c client) editDenyList(edit func(*video.DenyList) error) error {
+	return c.catalog.EditFiles(c.ctx, c.model.id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error { return edit(&files.DenyList) })
+}
+
+// toggleHiddenFile hides a file, or publishes it if it may be hidden.
+func (c client) toggleHiddenFile(current step) {
+	if index, _, _ := c.checkVersions(); index == noVersion {
 		return
 	}
-	index := len(c.model.versions) - 1
-	if index != noVersion && len(c.model.visible.selectStates(func(state *videoState) bool { return state[index].patternsID <= 0 || state[index].role != roleCurrent })) > 0 {
-		index = noVersion
+	fileIndex := current.number / 2 % len(hiddenFiles)
+	patterns := hiddenFiles[fileIndex:][:1]
+	if len(c.model.states.selectStates(func(state *videoState) bool { return state.isHidden[fileIndex] })) == 0 {
+		c.sendHide(fileIndex, func() error {
+			return c.editDenyList(func(list *video.DenyList) error { return list.Hide(patterns, false) })
+		})
+		return
 	}
-	c.sendTakedown("hiding of posters", index, func(state *videoState) {
-		for index := range state {
-			state[index].patternsID = min(state[index].patternsID, -state[index].patternsID)
-		}
-	}, func() error { return c.catalog.HideDuringRebuild(c.ctx, c.model.id, hiddenPatterns) })
+	c.sendWrite("publication of "+patterns[0], func(state *videoState) { state.isHidden[fileIndex] = false }, isNeverRejected, func() error {
+		return c.editDenyList(func(list *video.DenyList) error {
+			_, err := list.Publish(patterns, nil, true)
+			return err
+		})
+	})
 }
 
 func (c client) publishFiles(current step) {

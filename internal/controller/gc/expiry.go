@@ -9,7 +9,9 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -56,9 +58,11 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	})
 	// After a restore, a replaced version may be the target of a rollback that the backup lacks.
 	isSuspended, suspensionErr := c.config.Catalog.IsDeletionSuspended(ctx, shardIndex)
+	// An expiry whose markers fail would leave its video unreadable.
+	canExpire := !isSuspended && c.countAvailableNodes() > markers.MaxUnreadNodes
 	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
 		entryCount++
-		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
+		if expired := *record; expired.ExpiresAt.Before(now) && canExpire {
 			updates.Go(func() error {
 				if err := c.config.Catalog.ConfirmExpiry(ctx, shardIndex, &expired); err != nil {
 					return err
@@ -90,6 +94,15 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		entryCount += deletionCount
 	}
 	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, updates.Wait())
+}
+
+func (c *Collector) countAvailableNodes() (count int) {
+	for _, server := range c.config.Fleet.GetView().Registered {
+		if server.IsAvailable() && server.Mode == cluster.ModeActive {
+			count++
+		}
+	}
+	return count
 }
 
 // getOldestAuditTime returns the time, at most now, by which tombstones and deletions expire. A node that has been

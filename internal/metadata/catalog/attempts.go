@@ -37,8 +37,8 @@ type Attempt struct {
 	response         []byte
 	bodyDigest       atomic.Pointer[[sha256.Size]byte]
 	mayHaveCommitted *atomic.Bool
-	// pendingMarker has the request from the commit of its key under usedRequestPrefix until a quorum has stored a marker with it.
-	pendingMarker atomic.Pointer[video.Marker]
+	// requestMarker has the request from the commit of its key under usedRequestPrefix until a quorum has stored a marker with it.
+	requestMarker atomic.Pointer[video.Marker]
 	isKeyless     bool
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -31,8 +30,6 @@ type videoDelete struct {
 	// prepareCommit sets the other fields. retired is nil if the video has no current version.
 	isDuringRebuild bool
 	retired         *video.Record
-	marker          video.Marker
-	preparedAt      time.Time
 }
 
 func (d *videoDelete) runDelete(ctx context.Context) error {
@@ -45,15 +42,10 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	err = d.writeMarkers(ctx, MarkerBatch{VideoID: d.id, Markers: []video.Marker{d.marker}, Homes: d.retired.Homes[:]})
+	ctx = context.WithoutCancel(ctx)
+	err = cmp.Or(d.purgeDeletedVersions(ctx, d.id, d.needsNotices()), d.removeOrphanedPremiere(ctx, d.id, true))
 	if err == nil && d.isDuringRebuild { // The rebuild may have yet to find a later version.
-		err = d.rewriteMarkers(ctx, d.id)
-	}
-	completionContext := context.WithoutCancel(ctx)
-	err = cmp.Or(err, d.purgeDeletedVersions(completionContext, d.id, d.needsNotices()), d.removeOrphanedPremiere(completionContext, d.id, true))
-	// FinishDeletes, which writes no markers, may have purged the retained versions. The margin is for the controller's clock.
-	if err == nil && d.Now().Sub(d.preparedAt) > unfinishedDeleteDelay*3/4 {
-		return d.rewriteNoticeMarkers(ctx, d.id)
+		return d.rewriteMarkers(ctx, d.id)
 	}
 	return err
 }
@@ -77,7 +69,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.retired, d.preparedAt = current.record, now
+	d.retired = current.record
 	if err := d.precondition.Check(d.retired); err != nil {
 		return nil, err
 	}
@@ -96,17 +88,21 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 		// After a rebuild, a node that it did not read may have a version of the ID, so the deletion is recorded.
 		return nil, nil
 	}
+	marker := newDeletionMarker(d.id, order)
+	marker.NeedsNotices = len(next.operations) > 0 && d.needsNotices() // with a Takedown
 	if retired := d.retired; retired != nil {
 		stored, err := decodeVersion(results[0][0], results[2])
 		if err != nil {
 			return nil, err
 		}
 		order = max(retired.GetCommitOrder(), order) // No version's CreatedAt exceeds the commit order of the current one.
-		d.marker = newRemovalMarker(retired.Reference(), getRemovalOrder(retired, now))
-		d.marker.CommitOrder, d.marker.DeletesEarlierVersions, d.marker.Notice = order, true, newNotice(d.needsNotices(), EventVideoDeleted, retired)
+		marker = newRemovalMarker(retired.Reference(), getRemovalOrder(retired, now))
+		marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = order, true, newNotice(d.needsNotices(), EventVideoDeleted, retired)
 		next.operations = append(append(next.operations, stored.retire(now).operations...), recordUnfinishedDelete(d.id, now, d.needsNotices()))
-		d.addPurgeNotice(next, d.id, d.marker.Notice)
+		d.addPurgeNotice(next, d.id, marker.Notice)
+		next.markers.Homes = retired.Homes[:]
 	}
+	next.markers.VideoID, next.markers.Markers = d.id, []video.Marker{marker}
 	next.operations = append(next.operations, putDeletionOrder(d.id, order))
 	return next, nil
 }

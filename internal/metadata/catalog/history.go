@@ -25,8 +25,6 @@ func beginHistory() clientv3.Op { return clientv3.OpPut(historyKey, rand.Text())
 type history struct {
 	id          string // the value of historyKey, or "" before the first loss
 	incarnation uint64
-	// hasChangedVideo is set by a purge or an edit of patterns that had an effect, and so has marked its own notices.
-	hasChangedVideo bool
 	// hasPendingWrite is set by the commit of a change with markers.
 	hasPendingWrite atomic.Bool
 }
@@ -78,22 +76,24 @@ func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(contex
 	if err != nil {
 		return err
 	}
-	if err = write(ctx); getHistory(ctx).hasPendingWrite.Load() {
+	if err = write(ctx); errors.Is(err, ErrTooFewMarkers) {
+		return cmp.Or(shard.checkHistory(ctx, getHistory(ctx)), err)
+	} else if getHistory(ctx).hasPendingWrite.Load() {
 		ctx = context.WithoutCancel(ctx)
-	} else if errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrTooFewMarkers) {
+	} else if errors.Is(err, ErrUnavailable) {
 		return err
 	}
 	if err == nil || errors.Is(err, ErrNotFound) { // The delete of an absent video is acknowledged too.
-		err = cmp.Or(c.writePendingMarker(ctx, id), err)
+		err = cmp.Or(c.writeRequestMarker(ctx, id), err)
 	}
 	return cmp.Or(shard.publishWrites(ctx, id), err)
 }
 
-// RunRepeatableWrite runs write, and then makes the deletions, purges and public files of id survive the loss
-// of the catalog. It is for a request that may find nothing to change, because it repeats one whose markers failed.
+// RunRepeatableWrite is runConfirmed for a write that may find nothing to change. It then repeats the markers of id,
+// because the request may repeat one that v0.7.0 has committed without markers and without a pending write.
 func (c *Catalog) RunRepeatableWrite(ctx context.Context, id string, write func(context.Context) error) error {
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
-		if err := write(ctx); err != nil {
+		if err := write(ctx); err != nil || getHistory(ctx).hasPendingWrite.Load() {
 			return err
 		}
 		return c.rewriteMarkers(ctx, id)

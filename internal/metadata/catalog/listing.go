@@ -59,7 +59,17 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 }
 
 func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
-	records, err := s.readPage(ctx, keys.newRequest(), limit)
+	var records []*mvccpb.KeyValue
+	err := s.runPublishedRead(ctx, func(ctx context.Context) (_ []keyRange, err error) {
+		// A page also shows that the IDs between its records are absent.
+		pending := keyRange{pendingPrefix + strings.TrimPrefix(keys.start, currentPrefix), getPrefixRange(pendingPrefix).end}
+		if records, err = s.readPage(ctx, keys.newRequest(), limit); len(records) == limit {
+			pending.end = getPendingRange(parseVideoID(records[limit-1].Key)).end
+		} else if end, hasEnd := strings.CutPrefix(keys.end, currentPrefix); hasEnd {
+			pending.end = pendingPrefix + end
+		}
+		return []keyRange{pending}, err
+	})
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}

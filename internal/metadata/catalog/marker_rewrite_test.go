@@ -41,7 +41,7 @@ func TestPurgeRepeatsOnlyTheRemovalsWhoseMarkersMayBeMissing(t *testing.T) {
 		}
 		previous, writeErr = next, nil
 	}
-	require.Less(t, removalCount, 20*purgeCount)
+	require.Equal(t, purgeCount, removalCount)
 }
 
 func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
@@ -65,11 +65,8 @@ func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
 		require.Less(t, byteCount, 8<<20)
 		return nil
 	})
-	// The second write repeats only the current version.
-	for _, expectedCount := range []int{versionCount, versionCount + 1} {
-		require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
-		require.Equal(t, expectedCount*len(patterns), patternCount)
-	}
+	require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
+	require.Equal(t, versionCount*len(patterns), patternCount)
 }
 
 func TestRepeatedTakedownMarksItsPurgeNotice(t *testing.T) {
@@ -124,7 +121,8 @@ func TestRepeatedTakedownMarksItsPurgeNoticeFirst(t *testing.T) {
 		batches = nil
 		require.ErrorIs(t, store.DeleteVideo(t.Context(), "pilot"), catalog.ErrTooFewMarkers)
 	}
-	require.Len(t, batches[0], 3, "the notice, the deletion and the removal")
+	require.Len(t, batches, 1, "no other marker may precede the pending one")
+	require.Len(t, batches[0], 1)
 	require.NotNil(t, batches[0][0].Notice)
-	require.True(t, batches[0][1].IsDeleted)
+	require.True(t, batches[0][0].IsDeleted)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,7 +42,7 @@ type MarkerBatch struct {
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.
 type MarkerWriter func(context.Context, MarkerBatch) error
 
-// SetMarkerWriter makes each client's write call write before it returns. It must precede them.
+// SetMarkerWriter must precede all reads and writes of videos. Without it, writes have no markers, and reads of a pending write fail.
 func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
 
 func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
@@ -52,39 +53,44 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 		batch.Incarnation = &current.incarnation
 	}
 	batch.RosterLimit = c.GetRosterLimit()
-	pending := getPendingMarker(ctx, batch.VideoID)
-	if pending != nil && len(batch.Markers) > 0 {
-		batch.Markers = slices.Clone(batch.Markers)
-		batch.Markers[0].Request = pending.Request
-	}
+	var rangeErr error
 	for rest := batch.Markers; len(rest) > 0; {
 		count := 0
 		for byteCount := 0; count < len(rest) && byteCount < maxMarkerBatchBytes; count++ {
 			byteCount += rest[count].EstimateEncodedBytes()
 		}
 		batch.Markers, rest = rest[:count], rest[count:]
-		if err := c.markerWriter(ctx, batch); err != nil {
+		if err := c.markerWriter(ctx, batch); errors.Is(err, ErrTooFewInRange) {
+			rangeErr = err
+		} else if err != nil {
 			return err
-		} else if pending != nil {
-			GetAttempt(ctx).pendingMarker.CompareAndSwap(pending, nil)
 		}
 	}
-	return nil
+	return rangeErr
 }
 
-// ListPatternMarkers returns the markers of a version's public files, or none if they were never set.
+// ListPatternMarkers returns the markers of a version's public files and of its video's deny list.
 func (c *Catalog) ListPatternMarkers(ctx context.Context, reference video.Reference) ([]video.Marker, error) {
 	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
-	return repeatPatternMarkers(reference, stored.patterns, stored.order.Order), err
+	return stored.listMarkers(reference), err
 }
 
-// writeVersionMarkers writes the markers of a committed record and of its public files.
-func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record) error {
+// readVersionBatch returns the markers of a record and of its public files.
+func (c *Catalog) readVersionBatch(ctx context.Context, record *video.Record) (MarkerBatch, error) {
 	markers, err := c.ListPatternMarkers(ctx, record.Reference())
+	return MarkerBatch{VideoID: record.ID, Markers: append(markers, NewRecordMarker(record)), Homes: record.Homes[:]}, err
+}
+
+// writeVersionMarkers must run within runConfirmed.
+func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record) error {
+	batch, err := c.readVersionBatch(ctx, record)
+	if err == nil {
+		err = c.getShard(record.ID).publishWrites(ctx, record.ID)
+	}
 	if err != nil {
 		return err
 	}
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: append(markers, NewRecordMarker(record)), Homes: record.Homes[:]})
+	return c.writeMarkers(ctx, batch)
 }
 
 // enableMarkerRepair makes ScanWitnessMarkers include a version whose markers may be only on nodes other than its homes,
@@ -159,6 +165,7 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 	for _, version := range s.Versions {
 		markers = append(markers, repeatPatternMarkers(version.Reference(), version.Patterns, version.PatternOrder)...)
 	}
+	markers = append(markers, s.listDenyListMarkers()...)
 	if current := s.GetCurrent(); current != nil {
 		markers = append(markers, NewRecordMarker(&current.Record))
 	}

@@ -176,13 +176,18 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 	if s.catalog.markerWriter == nil {
 		return fmt.Errorf("%w (video %q; this process sends no markers)", ErrTooFewMarkers, parsePendingID(entries[0].Key))
 	}
+	var rangeErr error // A reader ignores it, so the later writes are still sent. Their keys remain.
 	for chunk := range slices.Chunk(entries, entriesPerBatch) {
 		batches, err := mergeBatches(chunk)
 		for index := 0; index < len(batches) && err == nil; index++ {
-			err = s.catalog.writeCommitMarkers(ctx, batches[index])
+			if err = s.catalog.writeCommitMarkers(ctx, batches[index]); errors.Is(err, ErrTooFewInRange) {
+				rangeErr, err = err, nil
+			}
 		}
 		if err != nil { // The nodes reject the markers of an earlier incarnation.
 			return cmp.Or(s.checkHistory(ctx, getHistory(ctx)), err)
+		} else if rangeErr != nil {
+			continue
 		}
 		// update requires the history of ctx, so no rebuild has begun before the markers were stored.
 		deletion := &change{}
@@ -193,7 +198,7 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 			return err
 		}
 	}
-	return nil
+	return rangeErr
 }
 
 // mergeBatches joins the consecutive batches that only the witnesses receive, such as those of a large purge.
@@ -221,5 +226,13 @@ func (c *Catalog) writeCommitMarkers(ctx context.Context, batch MarkerBatch) err
 	if err := c.writeMarkers(ctx, batch); err != nil || hasHomeQuorum {
 		return err
 	}
-	return c.rewriteVersionMarkers(ctx, video.Reference{ID: batch.VideoID, Version: batch.Markers[0].Key.Version}, true)
+	ctx, reference := bypassRebuildGate(ctx), video.Reference{ID: batch.VideoID, Version: batch.Markers[0].Key.Version}
+	if err := c.enableMarkerRepair(ctx, reference); err != nil { // It precedes the markers, so that every later drain repeats them.
+		return err
+	}
+	patterns, err := c.ListPatternMarkers(ctx, reference)
+	if err != nil {
+		return err
+	}
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: batch.VideoID, Markers: append(patterns, batch.Markers...), Homes: batch.Homes})
 }

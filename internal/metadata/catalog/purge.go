@@ -140,9 +140,6 @@ func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, select
 	}
 	purged, err = c.purgeBatches(ctx, id, purged, batches, c.needsNotices())
 	purge.setSums(purged)
-	if current := getHistory(ctx); current != nil {
-		current.hasChangedVideo = len(purged) > 0
-	}
 	return err
 }
 
@@ -162,12 +159,13 @@ func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) er
 	if len(records) == 0 {
 		return nil
 	}
-	_, err := c.purgeBatches(ctx, records[0].ID, nil, divideIntoPurgeBatches(records), c.needsNotices())
-	return err
+	return c.runConfirmed(ctx, records[0].ID, func(ctx context.Context) error {
+		_, err := c.purgeBatches(ctx, records[0].ID, nil, divideIntoPurgeBatches(records), c.needsNotices())
+		return err
+	})
 }
 
-// purgeBatches appends the records that are certainly gone to purged, and writes the markers of the result.
-// It removes all records, which ends their streams, before it writes any marker.
+// purgeBatches appends the records that are certainly gone to purged. It must run within runConfirmed.
 func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.Record, batches [][]*video.Record, needsNotices bool) ([]*video.Record, error) {
 	results := make([][]*video.Record, len(batches))
 	purges, purgeContext := errgroup.WithContext(ctx)
@@ -188,12 +186,7 @@ func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.R
 		})
 	}
 	err := purges.Wait()
-	purged = append(purged, slices.Concat(results...)...)
-	notices := map[video.Version]*video.MarkerNotice{}
-	for _, record := range purged {
-		notices[record.Version] = newNotice(needsNotices, EventVersionPurged, record)
-	}
-	return purged, errors.Join(err, c.writePurgeMarkers(ctx, id, notices))
+	return append(purged, slices.Concat(results...)...), err
 }
 
 // divideIntoPurgeBatches gives the records of a batch distinct removal slots, because a transaction
@@ -222,7 +215,8 @@ func (c *Catalog) preparePurge(ctx context.Context, batch []*video.Record, needs
 	if err != nil {
 		return nil, nil, err
 	}
-	next, keyCount := &change{}, len(results)/len(batch)
+	id, now := batch[0].ID, c.Now()
+	next, keyCount := &change{markers: MarkerBatch{VideoID: id}}, len(results)/len(batch)
 	for index, listed := range batch {
 		stored, err := selectVersion(listed.Reference(), results[index*keyCount:][:keyCount])
 		switch {
@@ -231,10 +225,18 @@ func (c *Catalog) preparePurge(ctx context.Context, batch []*video.Record, needs
 		case err != nil:
 			return nil, nil, err
 		case stored.ExpiresAt.Equal(listed.ExpiresAt):
-			removal := c.addPurgeNotice(stored.retire(c.Now()), stored.ID, newNotice(needsNotices, EventVersionPurged, &stored.Record))
+			marker := newRemovalMarker(stored.Reference(), getRemovalOrder(&stored.Record, now))
+			marker.Notice = newNotice(needsNotices, EventVersionPurged, &stored.Record)
+			removal := c.addPurgeNotice(stored.retire(now), id, marker.Notice)
+			next.markers.Markers = append(next.markers.Markers, marker)
 			next.conditions, next.operations = append(next.conditions, removal.conditions...), append(next.operations, removal.operations...)
 			purged = append(purged, &stored.Record)
 		}
 	}
-	return next, purged, nil
+	// v0.7.0 may have committed the current version without markers. A rebuild must not find only the removal of its predecessor.
+	current, err := decodeCurrent(results[0], nil)
+	if current.record != nil && len(next.operations) > 0 {
+		next.markers.Markers = slices.Insert(next.markers.Markers, 0, NewRecordMarker(current.record))
+	}
+	return next, purged, err
 }

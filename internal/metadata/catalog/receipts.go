@@ -123,7 +123,9 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 			if err := c.checkEarlierAttempts(ctx, id, attempt); err != nil {
 				return nil, err
 			} else if isRepeatable {
-				isUsed = c.addUsedRequest(next, id, attempt, isRefusal)
+				if isUsed = c.addUsedRequest(next, id, attempt, isRefusal); len(next.markers.Markers) > 0 {
+					next.markers.Markers[0].Request = c.newUsedRequest(attempt)
+				}
 			}
 			receipt.Response, receipt.BodyDigest = attempt.response, attempt.GetBodyDigest()
 			stored := storedReceipt{State: UploadAborted, Deadline: c.Now().Add(intentRetention), AttemptID: attempt.id, Receipt: *receipt}
@@ -133,8 +135,8 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations, markers: next.markers}
 		return sent, nil
 	})
-	if err == nil && isUsed {
-		c.setPendingMarker(id, attempt)
+	if err == nil && isUsed && len(next.markers.Markers) == 0 {
+		c.setRequestMarker(id, attempt)
 	}
 	return err
 }
@@ -177,7 +179,7 @@ func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) 
 		return nil, nil
 	} else if err := c.recordRetry(ctx, id, GetAttempt(ctx)); err != nil {
 		return nil, err
-	} else if stored.Receipt.IsComplete && getPendingMarker(ctx, id) == nil {
+	} else if stored.Receipt.IsComplete && getRequestMarker(ctx, id) == nil {
 		return &stored.Receipt, nil
 	}
 	return &stored.Receipt, c.runConfirmed(ctx, id, func(ctx context.Context) error {
@@ -208,6 +210,7 @@ func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDi
 	})
 }
 
+// completeWrite also repeats the markers, because a gateway of v0.7.0 stores a receipt without a pending write.
 func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
 	switch {
 	case receipt.IsComplete:

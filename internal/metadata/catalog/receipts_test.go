@@ -3,7 +3,6 @@ package catalog_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -149,20 +148,18 @@ func TestRefusedEditOfPatternsChangesNoVersion(t *testing.T) {
 	}
 }
 
-func TestEditOfPatternsExceedsOneTransaction(t *testing.T) {
-	for versionCount, pattern := range map[int]string{50: "poster.jpg", 5: strings.Repeat("a", 500_000)} {
-		client := catalogtest.Start(t, 1)
-		client.EnablePurgeNotices(time.Second)
-		records := commitPublicVersions(t, client, versionCount, "*")
-		require.NoError(t, client.EditPublicPatterns(t.Context(), "pilot", video.Precondition{}, func(_ context.Context, versions []catalog.VersionPatterns) error {
-			for index := range versions {
-				versions[index].Patterns = []string{pattern}
-			}
-			return nil
-		}))
-		for _, record := range records {
-			requirePatterns(t, client, record, pattern)
+func TestEditOfPatternsExceedsTheOperationsOfOneTransaction(t *testing.T) {
+	client := catalogtest.Start(t, 1)
+	client.EnablePurgeNotices(time.Second)
+	records := commitPublicVersions(t, client, 50, "*")
+	require.NoError(t, client.EditPublicPatterns(t.Context(), "pilot", video.Precondition{}, func(_ context.Context, versions []catalog.VersionPatterns) error {
+		for index := range versions {
+			versions[index].Patterns = []string{"poster.jpg"}
 		}
+		return nil
+	}))
+	for _, record := range records {
+		requirePatterns(t, client, record, "poster.jpg")
 	}
 }
 

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -54,24 +53,4 @@ func (c *Catalog) ListRemovalMarkers(ctx context.Context, shardIndex int, refere
 			byID[record.ID].Successor = append(byID[record.ID].Successor, repeatPatternMarkers(record.Reference(), stored.patterns, stored.order.Order)...)
 			return err
 		})
-}
-
-// writePurgeMarkers writes the markers of removed versions of id. A version's notice may be nil.
-func (c *Catalog) writePurgeMarkers(ctx context.Context, id string, notices map[video.Version]*video.MarkerNotice) error {
-	if c.markerWriter == nil {
-		return nil
-	}
-	var references []video.Reference
-	for version := range notices {
-		references = append(references, video.Reference{ID: id, Version: version})
-	}
-	byID, err := c.ListRemovalMarkers(ctx, c.GetShardIndex(id), references)
-	markers := byID[id]
-	if err != nil || markers == nil {
-		return err
-	}
-	for index := range markers.Removed {
-		markers.Removed[index].Notice = notices[markers.Removed[index].Key.Version]
-	}
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: slices.Concat(markers.Successor, markers.Removed)})
 }

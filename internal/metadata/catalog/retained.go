@@ -89,10 +89,11 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 		restored.ExpiresAt, replaced = time.Time{}, current.record
 		current.replace(next, &restored.Record, c.Now(), retainReplacedFor)
 		receipt.setRecords(&restored.Record, replaced)
-		return next, nil
+		next.markers, err = c.readVersionBatch(ctx, &restored.Record)
+		return next, err
 	})
-	if err == nil {
-		err = c.writeVersionMarkers(ctx, &restored.Record)
+	if err == nil && replaced == nil {
+		err = c.writeVersionMarkers(ctx, &restored.Record) // See RunRepeatableWrite.
 	}
 	return restored, replaced, err
 }

@@ -57,8 +57,6 @@ type change struct {
 	markers MarkerBatch
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
-	// revision is set by update to that of the applied change.
-	revision int64
 }
 
 // update applies the change that prepare derives from its own reads. After a failed condition or an
@@ -91,7 +89,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		}
 		cancelWrite()
 		if err == nil && response.Succeeded {
-			if next.revision = response.Header.GetRevision(); expected != nil && len(next.markers.Markers) > 0 {
+			if expected != nil && len(next.markers.Markers) > 0 {
 				expected.hasPendingWrite.Store(true)
 			}
 			return nil

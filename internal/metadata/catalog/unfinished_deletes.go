@@ -36,12 +36,13 @@ func recordUnfinishedDelete(id string, now time.Time, needsNotices bool) clientv
 func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 	var completions errgroup.Group
 	completions.SetLimit(maxConcurrentCompletions)
-	startCompletion := func(entry *mvccpb.KeyValue, committedAt time.Time, completeWrite func(id string) error) {
+	startCompletion := func(entry *mvccpb.KeyValue, committedAt time.Time, completeWrite func(ctx context.Context, id string) error) {
 		if l.Now().Sub(committedAt) < unfinishedDeleteDelay {
 			return
 		}
 		completions.Go(func() error {
-			if err := completeWrite(parseVideoID(entry.Key)); err != nil {
+			id := parseVideoID(entry.Key)
+			if err := l.runConfirmed(ctx, id, func(ctx context.Context) error { return completeWrite(ctx, id) }); err != nil {
 				return SkipDecodeError(ctx, err)
 			}
 			key := string(entry.Key)
@@ -49,13 +50,15 @@ func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 		})
 	}
 	deletesErr := scanValues(ctx, l.shards[shardIndex], unfinishedDeletePrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
-		startCompletion(entry, deletedAt, func(id string) error {
+		startCompletion(entry, deletedAt, func(ctx context.Context, id string) error {
 			return l.completeDelete(ctx, id, strings.HasSuffix(string(entry.Key), needsNoticesSuffix))
 		})
 		return nil
 	})
 	purgesErr := scanValues(ctx, l.shards[shardIndex], unfinishedPurgePrefix, func(entry *mvccpb.KeyValue, unfinished unfinishedPurge) error {
-		startCompletion(entry, unfinished.CommittedAt, func(id string) error { return l.resumePurge(ctx, id, &unfinished.Purge, unfinished.NeedsNotices) })
+		startCompletion(entry, unfinished.CommittedAt, func(ctx context.Context, id string) error {
+			return l.resumePurge(ctx, id, &unfinished.Purge, unfinished.NeedsNotices)
+		})
 		return nil
 	})
 	return errors.Join(deletesErr, purgesErr, completions.Wait())

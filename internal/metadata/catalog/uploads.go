@@ -80,7 +80,8 @@ func (c *Catalog) prepareIntent(ctx context.Context, reference video.Reference, 
 	if intent.State == 0 {
 		store = clientv3.OpDelete(key)
 	}
-	return &change{conditions: append(next.conditions, hasRevision(key, revision)), operations: append(next.operations, store)}, nil
+	next.conditions, next.operations = append(next.conditions, hasRevision(key, revision)), append(next.operations, store)
+	return next, nil
 }
 
 func wrapUploadError(reference video.Reference, err error) error {
@@ -183,13 +184,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	var currentPatterns *VersionPatterns // nil unless IfPublicRevision applies
 	finishIntent := func(ctx context.Context, intent *UploadIntent) (*change, error) {
 		if receipt.Replaced = intent.Replaced; intent.State == UploadCommitted {
-			var err error
-			if options.KeepsPublicPatterns { // The markers need what an earlier call has copied.
-				var stored storedPatterns
-				stored, err = shard.readPatterns(ctx, record.Reference())
-				options.PublicPatterns = stored.patterns
-			}
-			return nil, err
+			return nil, nil
 		}
 		if err := intent.checkPending(); err != nil {
 			return nil, err
@@ -207,17 +202,19 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 			if actual, expected := strconv.FormatInt(currentPatterns.GetRevision(), 10), options.Precondition.IfPublicRevision; actual != expected {
 				return nil, fmt.Errorf("%w: the public files of video %q have revision %q, expected %.40q", video.ErrPreconditionFailed, record.ID, actual, expected)
 			}
-			next.conditions = append(next.conditions, hasRevision(formatVersionKey(publicPrefix, current.record.Reference()), currentPatterns.stored.revision))
+			next.conditions = append(next.conditions, currentPatterns.stored.areUnchanged(current.record.Reference())...)
 		}
 		current.orderCreation(record, c.Now())
 		if current.replace(next, record, c.Now(), options.RetainReplacedFor); current.record != nil {
 			intent.Replaced = encodeWithoutReplicas(current.record)
 			receipt.Replaced = intent.Replaced
-			if options.KeepsPublicPatterns {
-				return next, shard.copyPublicPatterns(ctx, next, current.record, record, &options)
-			}
 		}
-		next.operations = append(next.operations, putInitialPatterns(record, options.PublicPatterns)...)
+		if current.record == nil || !options.KeepsPublicPatterns {
+			next.operations = append(next.operations, putInitialPatterns(record, options.PublicPatterns)...)
+		} else if err := shard.copyPublicPatterns(ctx, next, current.record, record, &options); err != nil {
+			return nil, err
+		}
+		next.markers = newUploadBatch(record, options.PublicPatterns, current.record == nil)
 		return next, nil
 	}
 	prepareCommit := func(ctx context.Context) (next *change, err error) {
@@ -241,16 +238,16 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	if err != nil {
 		return nil, wrapUploadError(record.Reference(), err)
 	}
-	// The files of a first version without public files are all that there is to know about it.
-	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: receipt.Replaced == nil}
-	if len(options.PublicPatterns) > 0 {
-		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...), false
-	}
-	err = c.writeCommitMarkers(ctx, batch)
-	if err != nil {
-		return nil, err
-	}
 	return decodeOptionalRecord(record.ID, receipt.Replaced)
+}
+
+func newUploadBatch(record *video.Record, patterns []string, isFirst bool) MarkerBatch {
+	// The files of a first version without public files are all that there is to know about it.
+	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: isFirst && len(patterns) == 0}
+	if len(patterns) > 0 {
+		batch.Markers = append(batch.Markers, newPatternMarkers(record.Reference(), patterns, patternOrder{Order: 1})...)
+	}
+	return batch
 }
 
 func validateNewRecord(record *video.Record) error {

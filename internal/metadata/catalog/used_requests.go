@@ -17,7 +17,7 @@ const (
 	// usedRequestPrefix + <id>/<request ID> outlasts the Receipt of a request that has changed the catalog
 	// or was retried, and rejects its delayed attempts. It holds the time of the write.
 	usedRequestPrefix = "e/"
-	// partialEffectSuffix follows that key once a request has had an effect before the commit of its Receipt.
+	// partialEffectSuffix follows that key once a request to v0.7.0 has had an effect before the commit of its Receipt.
 	partialEffectSuffix = "/partial"
 	// UsedRequestRetention is how long the catalog and the storage nodes' listings have a used request.
 	UsedRequestRetention = 7 * 24 * time.Hour
@@ -43,50 +43,60 @@ func (c *Catalog) addUsedRequest(next *change, id string, attempt *Attempt, isRe
 	return isUsed
 }
 
-// setPendingMarker makes the next marker of the attempt's write carry its request, from which a rebuild restores the
-// request's key. Nodes and premieres have no markers.
-func (c *Catalog) setPendingMarker(id string, attempt *Attempt) {
+// newUsedRequest returns the part of a marker from which a rebuild restores the request's key.
+func (c *Catalog) newUsedRequest(attempt *Attempt) *video.UsedRequest {
+	return &video.UsedRequest{ID: attempt.requestID, UsedAt: c.Now().Unix()}
+}
+
+// setRequestMarker makes runConfirmed write a marker for a request that has no other. Nodes and premieres have no markers.
+func (c *Catalog) setRequestMarker(id string, attempt *Attempt) {
 	if id != SettingsID {
 		marker := newMarker(video.Reference{ID: id})
-		marker.Request = &video.UsedRequest{ID: attempt.requestID, UsedAt: c.Now().Unix()}
-		attempt.pendingMarker.Store(&marker)
+		marker.Request = c.newUsedRequest(attempt)
+		attempt.requestMarker.Store(&marker)
 	}
 }
 
-// getPendingMarker returns nil unless the attempt in ctx has a pendingMarker for id.
-func getPendingMarker(ctx context.Context, id string) *video.Marker {
+// getRequestMarker returns nil unless the attempt in ctx has a requestMarker for id.
+func getRequestMarker(ctx context.Context, id string) *video.Marker {
 	if attempt := GetAttempt(ctx); attempt != nil {
-		if marker := attempt.pendingMarker.Load(); marker != nil && marker.VideoID == id {
+		if marker := attempt.requestMarker.Load(); marker != nil && marker.VideoID == id {
 			return marker
 		}
 	}
 	return nil
 }
 
-// writePendingMarker is for a request that has written no other marker, such as a refused one.
-func (c *Catalog) writePendingMarker(ctx context.Context, id string) error {
-	marker := getPendingMarker(ctx, id)
+// writeRequestMarker is for a request that has changed no video, such as a refused or a repeated one.
+func (c *Catalog) writeRequestMarker(ctx context.Context, id string) error {
+	marker := getRequestMarker(ctx, id)
 	if marker == nil {
 		return nil
 	}
 	err := c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: []video.Marker{*marker}})
-	if errors.Is(err, ErrTooFewMarkers) { // Its text claims an effect.
+	if err == nil {
+		GetAttempt(ctx).requestMarker.CompareAndSwap(marker, nil)
+	} else if errors.Is(err, ErrTooFewMarkers) { // Its text claims an effect.
 		return fmt.Errorf("%w: too few storage nodes stored the idempotency key of the request for video %q: repeat the request", ErrUnavailable, id)
 	}
 	return err
 }
 
-func putUsedRequest(id string, request video.UsedRequest) clientv3.Op {
-	return clientv3.OpPut(formatVersionKey(usedRequestPrefix, video.Reference{ID: id, Version: request.ID}), encodeValue(time.Unix(request.UsedAt, 0)))
+// ScanRequestMarkers visits the marker of each used request of a shard's videos.
+func (c *Catalog) ScanRequestMarkers(ctx context.Context, shardIndex int, visit func(id string, markers []video.Marker)) error {
+	return scanValues(ctx, c.shards[shardIndex], usedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) error {
+		reference, err := parseVersionKey(entry.Key)
+		if err == nil && video.ValidateID(reference.ID) == nil && !strings.HasSuffix(string(entry.Key), partialEffectSuffix) {
+			marker := newMarker(video.Reference{ID: reference.ID})
+			marker.Request = &video.UsedRequest{ID: reference.Version, UsedAt: usedAt.Unix()}
+			visit(reference.ID, []video.Marker{marker})
+		}
+		return err
+	})
 }
 
-// addPartialEffect extends a change that precedes the commit of the receipt of attempt, which may be nil.
-func (c *Catalog) addPartialEffect(next *change, id string, attempt *Attempt) {
-	if attempt != nil {
-		key := c.formatUsedRequestKey(id, attempt)
-		next.conditions = append(next.conditions, hasRevision(key, 0))
-		next.operations = append(next.operations, clientv3.OpPut(key+partialEffectSuffix, encodeValue(c.Now())))
-	}
+func putUsedRequest(id string, request video.UsedRequest) clientv3.Op {
+	return clientv3.OpPut(formatVersionKey(usedRequestPrefix, video.Reference{ID: id, Version: request.ID}), encodeValue(time.Unix(request.UsedAt, 0)))
 }
 
 // checkUnusedRequest returns ErrOutcomeUnknown if a condition of addUsedRequest fails.
@@ -114,7 +124,7 @@ func (c *Catalog) recordRetry(ctx context.Context, id string, attempt *Attempt) 
 		return next, nil
 	})
 	if err == nil && isUsed {
-		c.setPendingMarker(id, attempt)
+		c.setRequestMarker(id, attempt)
 	}
 	return err
 }

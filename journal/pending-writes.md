@@ -1,0 +1,47 @@
+# No reader sees a write before its marker quorum
+
+## Problem
+
+A write was visible from its commit, and its markers followed. A loss of the catalog in between undid a write that readers had seen
+([served_write_is_undone](bugs/served_write_is_undone.md)). The same gap posted purge events early, and lost notices and idempotency keys.
+Each had its own patch: repeated markers, checkpoints that bounded them, a scan of all notices, and a check of a delete's duration.
+
+The model excused it by forgetting all answers at each loss. Without that, 20 of 100 random schedules and 7 of 57 saved ones failed.
+
+## Options
+
+| | (a) Store an intent, send markers, commit | (b) Commit with a pending key, send markers, delete the key |
+| --- | --- | --- |
+| Transactions | 2 | 2 |
+| A reader meanwhile | Sees the earlier state | Sends the markers itself, or gets 503 |
+| The second transaction | Must prepare the write again, after any move, and may not fail | Deletes one key, which also works in a full shard |
+| A second writer | Waits for the first | Commits on top, and publishes both in order |
+| A takedown without 5 writable nodes | Has no effect, unless readers check the intent too | Ends playback with 503 |
+| Each kind of write | Needs a stored form and code that applies it | Sets `change.markers` |
+| Beside v0.7.0 | Needs a format level, so two write paths | Old nodes ignore the key |
+
+Only (b) was built. Its price is that a write whose markers fail makes its video, and the listing page with it, answer 503. That takes fewer than 5 writable storage
+nodes in the whole cluster, or for one gateway, fewer than 5 that it reaches. A replacement has written 12 fragments a moment earlier, and the streams of the old version continue.
+Expiry would have caused such writes during every storage outage, so the controller now waits with it until 5 nodes are up.
+
+## Details
+
+- `readComplete` derives the IDs from the keys that it reads, so a new kind of key needs no code. It adds one range read for each ID to the same transaction.
+- An absent pending key proves a publication only within one history. A reader that finds one therefore starts again like a write: history, read, publication.
+- Reads within a write are not checked. The write ends by publishing all pending writes of its ID, also before a 404 or 412.
+- The key is deleted on the request's path. That replaces the final read of the history. Otherwise a read after a write would often send the markers again.
+- The key has the markers themselves. Deriving them from the state is what had needed checkpoints and the scan of notices. A large list of public files is therefore in its transaction twice, and the members accept 4 MiB.
+- A removal that has its 5 markers but misses its range of nodes is visible, and stays pending. Drained nodes that were switched off would otherwise block listings.
+- A write that changes nothing, and a retry that finds its receipt, still repeat the video's markers: v0.7.0 may have committed the first attempt without a pending key.
+
+## Rejected
+
+- Reading the revision before a pending write would keep lookups available. Compaction ends that after minutes, and it would serve a video whose delete is pending.
+- One range read over all pending keys of a batch saves operations, but etcd walks the deleted keys of the range until the next compaction.
+- `/` as the separator sorts `a-1/` before `a/`, so a listing's page would not be one range.
+
+## What failed
+
+- A first upload whose homes miss their quorum sends its markers to the witnesses too. Its old code repeated the video's state, which publishes pending writes, and would have recursed.
+- The expiry first waited for nodes with free space, so a full cluster would never have expired a version. Both were found by reading.
+- A failed repetition published twice, which doubled its timeout.
