@@ -7,7 +7,7 @@
 **Cause** The scanner ignored continuity counters. Damaged frames and the pictures that depend on them are served, and Chromium does not conceal decoding errors.
 
 **Fix** The stream is remuxed without the incomplete audio frames, and without the pictures from the loss to the next intact keyframe. The warning remains.
-A gap at the start of a picture removes nothing if the previous packet had stuffing or the counter restarts at 0, and the time step is regular. If most pictures would go, the counters are taken for wrong and none does. If the remux refuses the file, it is served as before.
+A gap at the start of a picture removes nothing if the previous packet had stuffing or the counter restarts at 0, and the time step is regular. If most pictures have a loss, the counters are taken for wrong and none is dropped. If the remux refuses the file, it is served as before.
 
 Files of 12 s lost 1, 7, 16 or 200 packets at a random position. These played to the end in hls.js:
 
@@ -23,3 +23,6 @@ Files of 12 s lost 1, 7, 16 or 200 packets at a random position. These played to
 **Another origin** The rest is Chromium's, which conceals no decoding error. Of 6 files with open GOPs that lacked 7 packets, ffmpeg's HLS on nginx played 1 to the end, and vodstore 4, among them that one.
 
 **What failed** After a recovery point, pictures still name the references of the previous GOP, so dropping those made Chromium fail there, also in two files that play without the repair. Rejected without a trial: 422, which would refuse files that play.
+
+A second sample in hls.js: of 37 files with 1, 3 or 30 losses, 8 played to the end before and 34 do now. Of 41 joins of recordings that were cut at random packets, 12 did and 40 do.
+The first rule kept all pictures if most would be dropped, and 28 of the 37 played; dropping only the incomplete ones in that case gained one.

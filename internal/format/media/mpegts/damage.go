@@ -41,7 +41,7 @@ func (d *pictureDamage) assignLosses(sampleIndex int, end int64) {
 }
 
 // removeUndecodablePictures drops the samples from each loss up to the next intact keyframe, because browsers stop at a
-// decoding error. It keeps all and returns false if that is most of them, where the counters are more likely to be wrong.
+// decoding error. It keeps all and returns false if none would remain, or if most have a loss, where the counters are probably wrong.
 func (c *sampleCollector) removeUndecodablePictures() (isRepaired bool) {
 	t := c.stream.Track
 	if len(c.damage.isIncomplete) == 0 {
@@ -50,7 +50,7 @@ func (c *sampleCollector) removeUndecodablePictures() (isRepaired bool) {
 	// After a recovery point of H.264, pictures still name those of the previous GOP, and Chromium fails if they are missing.
 	keepsDependents := t.Signals.HasOpenGOP && c.stream.getSyntax() == track.H264
 	isDropped, droppedCount := c.damage.findUndecodable(t.Samples, keepsDependents)
-	if 2*droppedCount > len(t.Samples) {
+	if 2*len(c.damage.isIncomplete) > len(t.Samples) || droppedCount == len(t.Samples) {
 		return false
 	}
 	var droppedTicks int64
