@@ -11,14 +11,15 @@ import (
 type importStatus string
 
 const (
-	statusUploaded importStatus = "uploaded"
-	statusSkipped  importStatus = "skipped"  // The video has the title's content.
-	statusOmitted  importStatus = "omitted"  // The video was deleted or changed after its import.
-	statusFailed   importStatus = "failed"   // The title, or a directory's listing, has failed.
-	statusIncluded importStatus = "included" // The key belongs to the title of the same ID.
-	statusIgnored  importStatus = "ignored"  // The key belongs to no title.
-	statusNew      importStatus = "new"      // In a dry run, the video does not exist.
-	statusCompare  importStatus = "compare"  // In a dry run, the video exists and may differ.
+	statusUploaded   importStatus = "uploaded"
+	statusSkipped    importStatus = "skipped"    // The video has the title's content.
+	statusOmitted    importStatus = "omitted"    // The video was deleted or changed after its import.
+	statusFailed     importStatus = "failed"     // The title, or a directory's listing, has failed.
+	statusIncluded   importStatus = "included"   // The key belongs to the title of the same ID.
+	statusSuperseded importStatus = "superseded" // The video with this ID is a part of the title.
+	statusIgnored    importStatus = "ignored"    // The key belongs to no title.
+	statusNew        importStatus = "new"        // In a dry run, the video does not exist.
+	statusCompare    importStatus = "compare"    // In a dry run, the video exists and may differ.
 )
 
 // importResult is one line of the report with --json.
@@ -29,6 +30,8 @@ type importResult struct {
 	KeyCount int          `json:"key_count,omitempty"`
 	// Included has the URLs of the title's keys that are neither Path nor below it.
 	Included []string `json:"included,omitempty"`
+	// Superseded has the IDs of the videos that are parts of the title.
+	Superseded []string `json:"superseded,omitempty"`
 }
 
 // importReport prints and counts one result at a time.
@@ -36,17 +39,17 @@ type importReport struct {
 	display          *progress
 	isJSON, isDryRun bool
 
-	mutex                        sync.Mutex
-	counts                       map[importStatus]int
-	titleCount, replacementCount int
+	mutex            sync.Mutex
+	counts           map[importStatus]int
+	replacementCount int
 	// plannedBytes is what the import of a dry run would download.
 	plannedBytes int64
 }
 
-func (r *importReport) addTitle(result importResult, size int64) error {
+func (r *importReport) addResult(result importResult, size int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch r.titleCount++; {
+	switch {
 	case result.Status == statusNew || result.Status == statusCompare:
 		r.plannedBytes += size
 	case result.Status == statusUploaded && result.Replaced != nil:
@@ -55,13 +58,8 @@ func (r *importReport) addTitle(result importResult, size int64) error {
 	return r.printResult(result)
 }
 
-func (r *importReport) addIgnored(url, reason string) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.printResult(importResult{Status: statusIgnored, Reason: reason, transferResult: transferResult{Path: url}})
-}
-
 func (r *importReport) printResult(result importResult) error {
+	r.counts[statusSuperseded] += len(result.Superseded)
 	switch r.counts[result.Status]++; {
 	case r.isJSON:
 		return json.NewEncoder(r.display.stdout).Encode(result)
@@ -71,12 +69,15 @@ func (r *importReport) printResult(result importResult) error {
 		printReason(r.display, string(result.Status), result.Path, result.Error+result.Reason)
 	}
 	var lines []byte
-	appendLine := func(status importStatus, url string) {
-		lines = fmt.Appendf(lines, "%s\t%s\t%s\n", status, strings.ReplaceAll(EscapeControls(url), "\n", `\n`), result.ID)
+	appendLine := func(status importStatus, url, id string) {
+		lines = fmt.Appendf(lines, "%s\t%s\t%s\n", status, strings.ReplaceAll(EscapeControls(url), "\n", `\n`), id)
 	}
-	appendLine(result.Status, result.Path)
+	appendLine(result.Status, result.Path, result.ID)
 	for _, url := range result.Included {
-		appendLine(statusIncluded, url)
+		appendLine(statusIncluded, url, result.ID)
+	}
+	for _, id := range result.Superseded {
+		appendLine(statusSuperseded, result.Path, id)
 	}
 	_, err := r.display.stdout.Write(lines)
 	return err
@@ -93,6 +94,9 @@ func (r *importReport) formatSummary() string {
 	}
 	if count := r.counts[statusOmitted]; count > 0 {
 		summary += fmt.Sprintf("; %d omitted as deleted or changed since their import", count)
+	}
+	if count := r.counts[statusSuperseded]; count > 0 {
+		summary += fmt.Sprintf("; %d superseded by the titles that contain them, and still to be deleted", count)
 	}
 	if count := r.counts[statusIgnored]; count > 0 {
 		summary += fmt.Sprintf("; %d ignored", count)

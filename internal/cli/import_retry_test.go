@@ -22,26 +22,11 @@ func TestImportOutlastsErrorsOfALoadBalancer(t *testing.T) {
 	defer server.Close()
 	connection, err := client.New(client.Config{Gateways: []string{server.URL}, RetryTimeout: -1})
 	require.NoError(t, err)
-	run := &titleImport{importer: &importer{display: &progress{stderr: io.Discard}}, title: &discovery.Title{}}
-	require.ErrorContains(t, run.retryWhileBusy(t.Context(), func() error {
+	run := &importer{display: &progress{stderr: io.Discard}}
+	require.ErrorContains(t, run.retryWhileBusy(t.Context(), "film", func() error {
 		_, err := connection.GetVideo(t.Context(), "film")
 		return err
 	}), "HTTP 404")
-}
-
-func TestMissingDownloadScopeFailsOnlyOneTitle(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) }))
-	defer server.Close()
-	connection, err := client.New(client.Config{Gateways: []string{server.URL}})
-	require.NoError(t, err)
-	run := &titleImport{
-		importer: &importer{ImportCommand: &ImportCommand{}, client: connection, workspace: &importWorkspace{workDirectory: t.TempDir()}},
-		title:    &discovery.Title{ID: "show"}, stored: &api.Video{ID: "show", Size: 1}, previous: &receipts.Receipt{},
-		receipt: receipts.Receipt{SourceURL: "s3://media/show/", EntryURLs: []string{"s3://media/show/index"}},
-	}
-	err = run.checkOldReceipt(t.Context())
-	require.False(t, isBatchError(err))
-	require.ErrorContains(t, err, "scope download")
 }
 
 func TestDryRunComparesAnotherKeyThatMayHaveTheStoredContent(t *testing.T) {
@@ -57,5 +42,13 @@ func TestDryRunComparesAnotherKeyThatMayHaveTheStoredContent(t *testing.T) {
 	for _, member := range []discovery.Member{{File: discovery.File{Size: 1000}}, {File: discovery.File{Size: 6000}, Path: "archived.mp4"}} {
 		_, err := predictResult(member)
 		require.ErrorContains(t, err, "belongs to")
+	}
+}
+
+func TestExclusionSelectsBothReadingsOfBrackets(t *testing.T) {
+	options, err := (&planFlags{Exclude: []string{"still[1].jpg"}}).parseOptions()
+	require.NoError(t, err)
+	for name, expected := range map[string]bool{"still1.jpg": true, "still[1].jpg": true, "still2.jpg": false} {
+		require.Equal(t, expected, options.Excluded.Contains(name), name)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/cli/receipts"
 )
 
@@ -28,27 +26,14 @@ const downloadsPerTitle = 8
 // importWorkspace is what one import keeps in --work-dir.
 type importWorkspace struct {
 	receipts *receipts.Store
-	// database locks stagingDirectory. It also holds the receipts of v0.5.0.
-	database         *bbolt.DB
+	// lock has no content. It is held while stagingDirectory is in use.
+	lock             *bbolt.DB
 	stagingDirectory string
-	workDirectory    string
 }
 
-// formatWorkspaceName returns the name of a shard's directory in --work-dir. v0.6.0 used the same.
-func (i *importer) formatWorkspaceName(shardIndex uint64) string {
-	return fmt.Sprintf("import-%.8x", sha256.Sum256(fmt.Appendln(nil, i.S3.Endpoint, i.bucket.FormatURL(""), shardIndex, i.ShardCount)))
-}
-
-// hasOtherWorkspaces reports whether --work-dir was ever used with another endpoint, source or --shard-count.
-func (i *importer) hasOtherWorkspaces() (bool, error) {
-	entries, err := os.ReadDir(i.workspace.workDirectory)
-	for shardIndex := range i.ShardCount {
-		name := i.formatWorkspaceName(shardIndex)
-		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
-			return entry.Name() == name || !entry.IsDir() || !strings.HasPrefix(entry.Name(), "import-")
-		})
-	}
-	return len(entries) > 0, err
+// formatWorkspaceName returns the name of a shard's directory in --work-dir.
+func (i *importer) formatWorkspaceName(purpose string) string {
+	return fmt.Sprintf("import-%.8x", sha256.Sum256(fmt.Appendln([]byte(purpose), i.S3.Endpoint, i.bucket.FormatURL(""), i.ShardIndex, i.ShardCount)))
 }
 
 // openImportWorkspace removes the downloads that a killed import with the same name has left.
@@ -70,8 +55,12 @@ func openImportWorkspace(workDirectory, name, clusterID string) (*importWorkspac
 	} else if err != nil {
 		return nil, fmt.Errorf("open the state in %s: %w", directory, err)
 	}
-	w := &importWorkspace{receipts.Open(workDirectory, clusterID), database, filepath.Join(directory, "staging"), workDirectory}
+	w := &importWorkspace{receipts.Open(workDirectory, clusterID), database, filepath.Join(directory, "staging")}
 	return w, errors.Join(os.RemoveAll(w.stagingDirectory), os.Mkdir(w.stagingDirectory, 0o700))
+}
+
+func (w *importWorkspace) close() {
+	_ = errors.Join(os.RemoveAll(w.stagingDirectory), w.lock.Close()) // The next run removes what is left.
 }
 
 // findReceipts returns the video's receipt for the source of current, or nil, and those for other sources.
@@ -87,22 +76,19 @@ func (w *importWorkspace) findReceipts(id string, current receipts.Receipt) (own
 		own = new(others[index])
 		return own, slices.DeleteFunc(others, own.HasSameListing), nil
 	}
-	err = w.database.View(func(transaction *bbolt.Tx) error {
-		if bucket := transaction.Bucket([]byte("receipts-1")); bucket != nil {
-			if fields := strings.SplitN(string(bucket.Get([]byte(current.SourceURL))), " ", 3); len(fields) == 3 {
-				own = &receipts.Receipt{SourceURL: current.SourceURL, Fingerprint: fields[0], SHA256: fields[1], PublicPatterns: fields[2]}
-			}
-		}
-		return nil
-	})
-	return own, others, err
+	return nil, others, nil
 }
 
 // stageTitle downloads a title into directory, so that it is verified before any of it is sent, and a busy cluster
 // causes no second download. The files are numbered, because keys need not be valid or distinct as local names.
-func (i *importer) stageTitle(ctx context.Context, title *discovery.Title, directory string) (uploadJob, error) {
+func (t *titleImport) stageTitle(ctx context.Context, directory string) (uploadJob, error) {
+	bucket, err := t.bucket.WithLocation(t.entry.Source)
+	if err != nil {
+		return uploadJob{}, err
+	}
+	title := t.title
 	var receivedBytes atomic.Int64
-	updateBar, removeBar := i.display.addBar(title.ID+" (download)", title.GetSize())
+	updateBar, removeBar := t.display.addBar(title.ID+" (download)", title.GetSize())
 	defer removeBar()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(downloadsPerTitle)
@@ -113,8 +99,10 @@ func (i *importer) stageTitle(ctx context.Context, title *discovery.Title, direc
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			return i.bucket.DownloadFile(ctx, member.File, files[index].Path, func(byteCount int64) { updateBar(receivedBytes.Add(byteCount)) })
+			return bucket.DownloadFile(ctx, member.File, files[index].Path, func(byteCount int64) { updateBar(receivedBytes.Add(byteCount)) })
 		})
 	}
-	return newUploadJob(title, directory, files), group.Wait()
+	job := newUploadJob(title, directory, files)
+	job.entryPath = t.entry.EntryPath
+	return job, group.Wait()
 }

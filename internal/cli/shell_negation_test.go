@@ -12,8 +12,8 @@ func TestCommandsRefuseShellNegation(t *testing.T) {
 	for name, err := range map[string]error{
 		"files":            filesErr,
 		"upload":           (&UploadCommand{Public: patterns, Parallel: 1}).Validate(),
-		"import --public":  (&ImportCommand{Public: patterns, Parallel: 1, ShardCount: 1}).Validate(),
-		"import --exclude": (&ImportCommand{Exclude: patterns, Parallel: 1, ShardCount: 1}).Validate(),
+		"import --public":  (&planFlags{Public: patterns}).Validate(),
+		"import --exclude": (&planFlags{Exclude: patterns}).Validate(),
 	} {
 		assert.ErrorContains(t, err, "write [^", name)
 	}

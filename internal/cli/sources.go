@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -53,6 +54,7 @@ func getBaseName(path string) (string, error) {
 func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Directory, visitIgnored func(name, reason string)) (jobs []uploadJob, err error) {
 	options := discovery.Options{Prefix: c.Prefix, KeepExtension: c.KeepExtension, AcceptsAnyFile: c.SegmentBytes > 0, VisitIgnored: visitIgnored}
 	options.Public, _ = video.ParsePublicFiles(addLiteralPatterns(c.Public)) // Validate has checked them.
+	options.Complete, _ = video.ParsePublicFiles(addLiteralPatterns(c.Complete))
 	if options.RootName, err = getBaseName(string(directory)); err != nil {
 		return nil, err
 	}
@@ -63,7 +65,12 @@ func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Direct
 			files = append(files, client.ArchiveFile{Name: member.Path, Path: directory.GetPath(member.Name)})
 		}
 		job := newUploadJob(title, directory.GetPath(title.Name), files)
-		job.err = title.Err
+		// With an ID, or as the only argument, the package is named explicitly.
+		if job.err = title.Err; job.err == nil && title.CheckComplete != nil && c.Path == "" && title.Name != "" {
+			if job.err = title.CheckComplete(ctx); errors.Is(job.err, discovery.ErrMayBeIncomplete) {
+				job.err = fmt.Errorf("%w: run the command again later, or pass --complete with its name", job.err)
+			}
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		jobs = append(jobs, job)

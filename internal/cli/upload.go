@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,7 @@ type UploadCommand struct {
 	Parallel       int           `default:"8" help:"Number of concurrent uploads from a directory."`
 	Parts          bool          `help:"Combine the renditions, audio files and subtitles in the directory in one title."`
 	Entry          string        `placeholder:"PATH" help:"The playlist or MPD to serve, relative to a directory or tar archive that has several titles."`
+	Complete       []string      `sep:"none" placeholder:"PATTERN" help:"Files or directories whose titles are complete, although they look like renditions or segments. Repeatable."`
 	Force          bool          `help:"Upload even if the same bytes are already stored under the ID."`
 	Replace        *bool         `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
 	IfVersion      *string       `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
@@ -63,10 +65,11 @@ func (c *UploadCommand) Validate() error {
 			return fmt.Errorf("--if-version: %w", err)
 		}
 	}
-	if _, err := video.ParsePublicFiles(addLiteralPatterns(c.Public)); err != nil {
+	patterns := slices.Concat(c.Public, c.Complete)
+	if _, err := video.ParsePublicFiles(addLiteralPatterns(patterns)); err != nil {
 		return err
 	}
-	return video.CheckNewPatterns(c.Public, nil)
+	return video.CheckNewPatterns(patterns, nil)
 }
 
 // transferResult is one line of the output.

@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/digest"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -139,6 +140,7 @@ func (g *gateway) describeSpoolError(err error) error {
 	}
 	if _, found := errors.AsType[*fs.PathError](err); found || spool.IsFull(err) {
 		g.node.Logger.Warn("cannot spool an upload", "error", err)
+		g.refusals.recordRefusal(control.RefusalSpool, 0)
 		return api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -171,6 +173,7 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 		}
 		return asset, err
 	})
+	g.refusals.recordResult(ctx, size, err)
 	if err != nil {
 		return nil, toProblem(err)
 	}
@@ -179,6 +182,9 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 	description := g.describeVideo(&video.Placement{Record: result.Record})
 	description.Replaced = describeVersion(result.Replaced)
 	playback.AddManifestFields(description, result.Manifest)
+	if len(upload.PublicPatterns) > 0 || upload.KeepsPublicPatterns {
+		g.updateFileWarnings(ctx, description)
+	}
 	return description, nil
 }
 

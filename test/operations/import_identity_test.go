@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -35,9 +34,7 @@ func (f *importFixture) putEpisode(directory, name string) {
 }
 
 func (f *importFixture) removeEpisode(directory, name string) {
-	for _, extension := range []string{".m3u8", ".ts"} {
-		require.Equal(f.t, http.StatusNoContent, sendRequest(f.t, http.MethodDelete, f.endpoint+"/media/library/"+directory+"/"+name+extension, nil, nil).status)
-	}
+	f.removeObjects(directory+"/"+name+".m3u8", directory+"/"+name+".ts")
 }
 
 func (f *fixture) testImportKeepsOtherPlaylistsVideo(t *testing.T) {
@@ -78,10 +75,11 @@ func (f *fixture) testImportKeepsOtherShardsVideo(t *testing.T) {
 	var output string
 	for _, shardIndex := range []string{"0", "1"} {
 		output += f.runCommand(t, nil, "import", "s3://media/library", "--endpoint="+bucket.endpoint, "--work-dir="+t.TempDir(),
-			"--prefix=shards-", "--replace", "--shard-count=2", "--shard-index="+shardIndex).stderr
+			"--prefix=shards-", "--replace", "--reimport", "--shard-count=2", "--shard-index="+shardIndex).stderr
 	}
 	require.NotContains(t, output, "replaced an earlier version")
-	require.Contains(t, output, "belongs to another key")
+	require.Equal(t, 8, strings.Count(output, "would be stored as"))
+	require.Contains(t, output, "a-ep1.mp4 and s3://media/library/a/ep1.m3u8 would be stored as")
 }
 
 func (f *fixture) testImportKeepsChangeOfChangedSource(t *testing.T) {
@@ -126,40 +124,34 @@ func (f *fixture) testImportKeepsDeleteDuringTransfer(t *testing.T) {
 
 func (f *fixture) testImportOmitsMembersOfDeletedPackage(t *testing.T) {
 	bucket := f.startBucket(t, "members-", nil)
-	removeObject := func(key string) {
-		require.Equal(t, http.StatusNoContent, sendRequest(t, http.MethodDelete, bucket.endpoint+"/media/library/"+key, nil, nil).status)
-	}
 	variantsByMaster := map[string][]string{
 		"flat/master.m3u8": {"low", "high"}, "nested/master.m3u8": {"low/index", "high/index"},
 		"show/ep1.m3u8": {"ep1_low", "ep1_high"}, "show/ep2.m3u8": {"ep2/low", "ep2/high"},
 	}
 	for key, variants := range variantsByMaster {
-		master := "#EXTM3U\n"
 		for _, variant := range variants {
-			master += "#EXT-X-STREAM-INF:BANDWIDTH=1000\n" + variant + ".m3u8\n"
 			bucket.putEpisode(path.Join(path.Dir(key), path.Dir(variant)), path.Base(variant))
 		}
-		bucket.putObject("library/"+key, []byte(master))
+		bucket.putObject("library/"+key, []byte(formatMultivariantOf(variants...)))
 	}
 	bucket.runImport(0, "4 uploaded")
 	f.requireSuccess(t, "delete", "members-flat", "members-nested", "members-show-ep1", "members-show-ep2")
 	for key := range variantsByMaster {
-		removeObject(key)
+		bucket.removeObjects(key)
 	}
 	bucket.runImport(0, "0 uploaded, 0 already stored, 0 failed")
-	removeObject("nested/low/index.m3u8")
+	bucket.removeObjects("nested/low/index.m3u8")
 	bucket.putEpisode("flat", "sequel")
 	require.Contains(t, bucket.runImport(0, "1 uploaded, 0 already stored, 0 failed").stdout, "uploaded\ts3://media/library/flat/sequel.m3u8")
 }
 
 func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 	for name, test := range map[string]struct {
-		variant                                 string
-		isOld, isLost, isReplaced, isKnownIssue bool
+		variant                   string
+		isOld, isLost, isReplaced bool
 	}{
-		"unnamed": {variant: "low"}, "replaced": {variant: "ep1_low", isReplaced: true}, "old": {variant: "ep1_low", isOld: true},
-		"old-unnamed": {variant: "low", isOld: true, isKnownIssue: true}, "lost": {variant: "ep1_low", isLost: true},
-		"lost-unnamed": {variant: "low", isLost: true, isKnownIssue: true},
+		"unnamed": {variant: "8f3a"}, "replaced": {variant: "ep1_a", isReplaced: true}, "old": {variant: "ep1_a", isOld: true},
+		"old-unnamed": {variant: "8f3a", isOld: true}, "lost": {variant: "ep1_a", isLost: true}, "lost-unnamed": {variant: "8f3a", isLost: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket := f.startBucket(t, "withdrawn-"+name+"-", nil)
@@ -183,17 +175,10 @@ func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 				f.requireSuccess(t, "delete", id)
 			}
 			bucket.removeEpisode("show", "ep1")
-			exitCode := 0
-			if test.isLost && !test.isKnownIssue {
-				exitCode = 1 // Only the name relates the variant to the deleted video.
-			}
-			result := bucket.runImport(exitCode, fmt.Sprintf("1 already stored, %d failed", exitCode))
-			if test.isKnownIssue && strings.Contains(result.stderr, "1 uploaded") {
-				t.Skip("known issue import_revives_files_of_deleted_package: no receipt relates the variant to the deleted video")
-			}
-			require.Contains(t, result.stderr, "0 uploaded")
+			bucket.runImport(0, "0 uploaded, 1 already stored, 0 failed; 1 omitted")
+			bucket.removeObjects("show/" + test.variant + ".m3u8") // Its segment is now a video file.
 			bucket.putEpisode("show", "ep10")
-			bucket.runImport(exitCode, "1 uploaded, 1 already stored")
+			bucket.runImport(0, "1 uploaded, 1 already stored, 0 failed; 1 omitted")
 		})
 	}
 }

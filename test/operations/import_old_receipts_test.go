@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/cli/receipts"
-	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 // downgradeReceipt removes the fields that v0.6.0 did not write.
@@ -18,37 +17,19 @@ func (f *importFixture) downgradeReceipt(id string) {
 	require.NoError(f.t, receipts.Open(f.workDirectory, list[0].ClusterID).Put(id, list[0]))
 }
 
-func TestOldReceiptAllowsOnlyTheStoredPlaylistToReplaceAVideo(t *testing.T) {
-	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
-	bucket := f.startBucket(t, "", nil)
-	bucket.putEpisode("show", "ep1")
+func (f *fixture) testOldReceiptAllowsNoReplacement(t *testing.T) {
+	bucket := f.startBucket(t, "old-", nil)
+	bucket.putObject("library/intro.mp4", generateClip(0))
 	bucket.runImport(0, "1 uploaded")
-	bucket.downgradeReceipt("show")
-	bucket.removeEpisode("show", "ep1")
-	for _, name := range []string{"ep2", "prep1", "master"} {
-		bucket.putEpisode("show", name)
-		bucket.runImport(1, "may be another title", "--replace")
-		bucket.removeEpisode("show", name)
-	}
+	bucket.downgradeReceipt("old-intro")
+	bucket.putObject("library/intro.mp4", generateClip(1))
+	bucket.runImport(1, "no record of its source", "--replace")
+	bucket.requireClip("old-intro", 0)
 
-	bucket.putEpisode("show", "ep1")
-	bucket.putObject("library/show/ep1.ts", []byte("corrected"))
+	bucket.putObject("library/intro.mp4", generateClip(0))
+	bucket.runImport(0, "1 already stored")
+	bucket.putObject("library/intro.mp4", generateClip(2))
 	bucket.runImport(0, "1 replaced", "--replace")
-}
-
-func (f *fixture) testOldReceiptKeepsOtherEndpointsVideo(t *testing.T) {
-	first, second := f.startBucket(t, "old-", nil), f.startBucket(t, "old-", nil)
-	second.workDirectory = first.workDirectory
-	first.putObject("library/intro.mp4", generateClip(0))
-	second.putObject("library/intro.mp4", generateClip(1))
-	first.runImport(0, "1 uploaded")
-	first.downgradeReceipt("old-intro")
-	second.runImport(1, "may come from another endpoint", "--replace")
-	first.requireClip("old-intro", 0)
-
-	first.runImport(0, "1 already stored")
-	first.putObject("library/intro.mp4", generateClip(2))
-	first.runImport(0, "1 replaced", "--replace")
 }
 
 func (f *fixture) testImportKeepsVideoWithoutReceipt(t *testing.T) {

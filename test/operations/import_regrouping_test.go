@@ -1,10 +1,8 @@
 package operations_test
 
 import (
-	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,13 +13,7 @@ import (
 func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
-	formatMaster := func(variants ...string) []byte {
-		master := "#EXTM3U\n"
-		for _, variant := range variants {
-			master += "#EXT-X-STREAM-INF:BANDWIDTH=1000\n" + variant + ".m3u8\n"
-		}
-		return []byte(master)
-	}
+	formatMaster := func(variants ...string) []byte { return []byte(formatMultivariantOf(variants...)) }
 	// requireOmission also imports without the receipts, when only a name relates the title to deletedID.
 	requireOmission := func(bucket *importFixture, deletedID string, flags ...string) {
 		require.Contains(bucket.t, bucket.runImport(0, "0 uploaded", flags...).stderr, "1 omitted")
@@ -37,7 +29,45 @@ func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 			bucket.runImport(0, "2 uploaded")
 			f.requireSuccess(bucket.t, "delete", "master-show-ep1")
 			bucket.putObject("library/show/master.m3u8", formatMaster("ep1", "ep2"))
-			requireOmission(bucket, "master-show-ep1")
+			bucket.runImport(0, "0 uploaded, 0 already stored, 0 failed; 1 omitted")
+			bucket.workDirectory = bucket.t.TempDir()
+			bucket.runImport(0, "0 uploaded, 0 already stored, 0 failed; 1 omitted")
+		},
+		"segments": func(bucket *importFixture) {
+			putPlaylist := func(name string, segments ...string) {
+				for _, segment := range segments {
+					bucket.putObject("library/show/"+segment, []byte(segment))
+				}
+				bucket.putObject("library/show/"+name, []byte(formatMediaPlaylist("", strings.Join(segments, "\n#EXTINF:4,\n"))))
+			}
+			putPlaylist("ep1.m3u8", "intro.ts", "a0.m4s", "a1.m4s", "a2.m4s")
+			putPlaylist("ep2.m3u8", "intro.ts", "b0.m4s")
+			bucket.runImport(0, "2 uploaded")
+			f.requireSuccess(bucket.t, "delete", "segments-show-ep1")
+			putPlaylist("ep3.m3u8", "intro.ts", "c0.m4s")
+			putPlaylist("cut.m3u8", "a1.m4s", "a2.m4s")
+			require.Contains(bucket.t, bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed").stderr, `may be a file of video "segments-show-ep1"`)
+			bucket.workDirectory = bucket.t.TempDir()
+			bucket.runImport(1, "0 uploaded, 2 already stored, 1 failed")
+		},
+		"files": func(bucket *importFixture) {
+			bucket.putObject("library/film/index.m3u8", []byte(formatMediaPlaylist("", "feature.mp4")))
+			bucket.putObject("library/film/feature.mp4", generateClip(0))
+			bucket.runImport(0, "1 uploaded")
+			f.requireSuccess(bucket.t, "delete", "files-film")
+			bucket.removeObjects("film/index.m3u8")
+			requireOmission(bucket, "files-film")
+		},
+		"course": func(bucket *importFixture) {
+			bucket.putObject("library/course/lesson1.m3u8", []byte(formatMediaPlaylist("", "lesson1.mp4")))
+			bucket.putObject("library/course/lesson1.mp4", generateClip(1))
+			bucket.runImport(0, "1 uploaded")
+			f.requireSuccess(bucket.t, "delete", "course-course")
+			bucket.putObject("library/course/lesson2.mp4", generateClip(2))
+			bucket.runImport(0, "1 uploaded, 0 already stored, 0 failed; 1 omitted")
+			bucket.workDirectory = bucket.t.TempDir()
+			bucket.putObject("library/course/lesson3.mp4", generateClip(3))
+			bucket.runImport(0, "1 uploaded, 1 already stored, 0 failed; 1 omitted")
 		},
 		"playlist": func(bucket *importFixture) {
 			bucket.putObject("library/show/film.mp4", generateClip(0))
@@ -61,17 +91,15 @@ func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 		"unrelated": func(bucket *importFixture) {
 			require.Zero(bucket.t, f.runCommand(bucket.t, generateClip(0), "upload", "unrelated-rocky", "-").exitCode)
 			f.requireSuccess(bucket.t, "delete", "unrelated-rocky")
-			for _, directory := range []string{"rocky-2", "rocky_720p", "rockyard"} {
-				bucket.putEpisode(directory, "index")
+			for _, directory := range []string{"rocky", "rocky-2", "rockyard"} {
+				bucket.putEpisode(directory+"/cut", "index")
 			}
 			bucket.runImport(1, `"unrelated-rocky"`, "--dry-run")
-			bucket.runImport(1, "1 uploaded, 0 already stored, 2 failed")
-			mappingPath := filepath.Join(bucket.t.TempDir(), "mapping.csv")
-			require.NoError(bucket.t, os.WriteFile(mappingPath, []byte("key,id\nrocky-2/,unrelated-rocky-2\n"), 0o600))
-			f.requireSuccess(bucket.t, "import", "s3://media/library", "--endpoint="+bucket.endpoint, "--work-dir="+bucket.workDirectory, "--mapping="+mappingPath)
-			bucket.runImport(0, "0 uploaded, 2 already stored, 0 failed", "--exclude=rocky_720p")
-			bucket.putObject("library/rocky-2/index.ts", []byte("corrected"))
-			bucket.runImport(0, "1 replaced", "--exclude=rocky_720p", "--replace")
+			bucket.runImport(1, "2 uploaded, 0 already stored, 1 failed")
+			bucket.applyPlan(0, "1 uploaded, 2 already stored", strings.Replace(bucket.derivePlan(), `"review"`, `"import"`, 1))
+			bucket.runImport(0, "0 uploaded, 3 already stored, 0 failed")
+			bucket.putObject("library/rocky/cut/index.ts", []byte("corrected"))
+			bucket.runImport(0, "1 replaced", "--replace")
 		},
 		"first-directory": func(bucket *importFixture) {
 			bucket.putObject("library/film.mp4", generateClip(0))
@@ -86,7 +114,7 @@ func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 			bucket.putObject("library/other/main.mp4", generateClip(1))
 			bucket.runImport(0, "2 uploaded", "--parts")
 			f.requireSuccess(bucket.t, "delete", "last-directory-film")
-			require.Equal(bucket.t, http.StatusNoContent, sendRequest(bucket.t, http.MethodDelete, bucket.endpoint+"/media/library/other/main.mp4", nil, nil).status)
+			bucket.removeObjects("other/main.mp4")
 			requireOmission(bucket, "last-directory-film", "--parts")
 		},
 	} {

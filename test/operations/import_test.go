@@ -66,6 +66,12 @@ func (f *importFixture) putObject(key string, content []byte) {
 	require.Equal(f.t, http.StatusOK, sendRequest(f.t, http.MethodPut, f.endpoint+(&url.URL{Path: "/media/" + key}).EscapedPath(), nil, content).status)
 }
 
+func (f *importFixture) removeObjects(names ...string) {
+	for _, name := range names {
+		require.Equal(f.t, http.StatusNoContent, sendRequest(f.t, http.MethodDelete, f.endpoint+"/media/library/"+name, nil, nil).status)
+	}
+}
+
 func (f *importFixture) runImport(expectedExitCode int, expectedText string, flags ...string) commandResult {
 	f.t.Helper()
 	if f.downloadCount.Store(0); f.idPrefix != "" {
@@ -88,7 +94,7 @@ func (f *fixture) testImport(t *testing.T) {
 		"LostReceipts": f.testImportKeepsDeletesWithoutReceipts, "OtherPlaylist": f.testImportKeepsOtherPlaylistsVideo, "OtherEndpoint": f.testImportKeepsOtherEndpointsVideo,
 		"OtherShard": f.testImportKeepsOtherShardsVideo, "ChangedSource": f.testImportKeepsChangeOfChangedSource,
 		"ChangedID": f.testImportKeepsDeleteWhenIDChanges, "DeleteDuringTransfer": f.testImportKeepsDeleteDuringTransfer,
-		"UnknownSource": f.testImportKeepsVideoWithoutReceipt, "OldReceiptOfOtherEndpoint": f.testOldReceiptKeepsOtherEndpointsVideo,
+		"UnknownSource": f.testImportKeepsVideoWithoutReceipt, "OldReceipt": f.testOldReceiptAllowsNoReplacement,
 		"DeletedMembers": f.testImportOmitsMembersOfDeletedPackage, "WithdrawnVariants": f.testImportOmitsVariantsOfWithdrawnPackage,
 		"SourceNames": f.testSearchFindsSourceNames, "AmbiguousEntry": f.testUploadOfAmbiguousPackage,
 	} {
@@ -206,8 +212,9 @@ func (f *fixture) testImportReplacement(t *testing.T) {
 	bucket.runImport(1, "0 uploaded, 0 already stored, 3 failed", "--replace")
 	bucket.runImport(1, "0 uploaded, 0 already stored, 3 failed", "--replace", "--reimport")
 	isLocked.Store(false)
-	bucket.runImport(1, "0 uploaded, 1 already stored, 2 failed", "--replace")
-	bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed; 1 replaced", "--replace", "--reimport")
+	bucket.runImport(1, "0 uploaded, 0 already stored, 3 failed", "--replace")
+	bucket.runImport(1, "1 uploaded, 0 already stored, 2 failed; 1 replaced", "--replace", "--reimport")
+	bucket.runImport(0, "0 uploaded, 2 already stored", "--exclude=show-1.mp4")
 	bucket.runImport(1, "0 uploaded, 2 already stored, 1 failed", "--replace", "--reimport")
 	bucket.requireClip("replace-film", 4)
 	bucket.requireClip("replace-show-1", 0)
@@ -236,7 +243,7 @@ func (f *fixture) testImportTitles(t *testing.T) {
 
 	bucket.putObject("library/a.mp4", generateClip(2))
 	bucket.putObject("library/a.mov", generateClip(3))
-	bucket.runImport(1, "1 new and 0 to compare", "--dry-run", "--parts")
+	bucket.runImport(1, "0 new and 0 to compare (0 B), 4 already stored, 2 failed", "--dry-run", "--parts")
 	bucket.idPrefix = ""
 	mapping := writeFiles(t, map[string][]byte{"titles.csv": []byte("key,id,part\nlibrary/raw,titles-mapped,main.mp4\ns3://media/library/film/en.vtt,titles-mapped,de.vtt\n")})
 	bucket.runImport(0, "1 uploaded, 0 already stored, 0 failed; 5 ignored", "--mapping="+filepath.Join(mapping, "titles.csv"))

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -31,8 +32,9 @@ type document struct {
 	// segmentPaths are the files that hold one segment of several, or an initialization section.
 	segmentPaths []string
 	// isAuxiliary marks a playlist of subtitles, images or I-frames, which is no title by itself.
-	isAuxiliary bool
-	err         error
+	isAuxiliary     bool
+	isMediaPlaylist bool
+	err             error
 }
 
 // documentSet has the documents of a tree by path.
@@ -109,6 +111,7 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 	if err != nil {
 		return err
 	}
+	d.isMediaPlaylist = !playlist.IsMultivariant
 	playlist.References = slices.DeleteFunc(playlist.References, func(reference hls.Reference) bool { return reference.IsOptional && !t.hasFile(reference.Path) })
 	for _, reference := range playlist.References {
 		if !t.hasFile(reference.Path) {
@@ -120,6 +123,9 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 	d.variants = hlspackage.ListMainVariants(playlist)
 	d.addTrack(playlist.References, true, t)
 	d.isAuxiliary = playlist.IsIFramesOnly || len(playlist.References) > 0 && !playlist.IsMultivariant && d.trackKeys == nil
+	if d.isMediaPlaylist && !playlist.HasEndList {
+		return errors.New("it has no EXT-X-ENDLIST, so it may still be written")
+	}
 	return nil
 }
 

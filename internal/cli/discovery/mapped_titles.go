@@ -21,12 +21,12 @@ func (w *walker) resolveMappedTree(ctx context.Context, t *tree) (err error) {
 	resolvePaths := func(name, ownPath string, paths []string, err error) {
 		var members []Member
 		for _, filePath := range paths {
-			members, isUsed[filePath] = append(members, Member{t.files[filePath], filePath}), true
+			members, isUsed[filePath] = append(members, Member{File: t.files[filePath], Path: filePath}), true
 		}
 		w.resolveRows(name, trimCommonDirectory(members, ownPath), cmp.Or(err, t.checkPaths(slices.Values(paths))))
 	}
 	for _, member := range t.members {
-		for directory := range listAncestors(member.Name) {
+		for directory := range ListAncestors(member.Name) {
 			if w.Mapping.rowsByName[directory] != nil {
 				pathsByDirectory[directory] = append(pathsByDirectory[directory], member.Path)
 			}

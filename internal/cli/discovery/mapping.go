@@ -116,7 +116,7 @@ func (m *Mapping) addRecord(columns, record []string, convertKey func(string) (s
 		}
 	}
 	m.rowsByName[row.name], m.rowsByID[row.id] = append(m.rowsByName[row.name], row), append(m.rowsByID[row.id], row)
-	for directory := range listAncestors(row.name) {
+	for directory := range ListAncestors(row.name) {
 		m.directories[directory] = true
 	}
 	return nil

@@ -45,6 +45,10 @@ func needsProbe(file File) bool {
 	return file.Size > 0 && !HasVideoExtension(file.Name) && !IsPlaylist(file.Name) && !hasExtension(file.Name, otherExtensions...)
 }
 
+func isGenericName(name string) bool {
+	return slices.Contains(genericNames, strings.ToLower(path.Base(name)))
+}
+
 func isDirectoryName(name string) bool { return name == "" || strings.HasSuffix(name, "/") }
 
 // isHidden is false for the dot segments that tools copy into keys from paths such as ./film.mp4.
@@ -68,8 +72,8 @@ func getDirectory(name string) string {
 	return directory
 }
 
-// listAncestors yields the directories that contain name, from the nearest to the root.
-func listAncestors(name string) iter.Seq[string] {
+// ListAncestors yields the directories that contain name, from the nearest to the root.
+func ListAncestors(name string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for directory := getDirectory(name); yield(directory) && directory != ""; {
 			directory = getDirectory(directory[:len(directory)-1])

@@ -3,7 +3,6 @@ package discovery
 import (
 	"cmp"
 	"path"
-	"slices"
 	"strings"
 )
 
@@ -16,6 +15,8 @@ type presentation struct {
 	name string
 	// isGeneric means that an entry has a name such as master.m3u8, or that of its directory.
 	isGeneric bool
+	// sharesDirectory means that name is a directory that has since got other titles.
+	sharesDirectory bool
 	// paths are those of the entries and of the files that they reference.
 	paths   map[string]bool
 	members []Member
@@ -25,24 +26,19 @@ type presentation struct {
 // findPresentations groups the playlists that no other document references. Two of them describe one title if they
 // list the same segments for a track that is the main one of an entry, or have the same name apart from the extension and generic words.
 func findPresentations(t *tree, documents documentSet, rootName string) []*presentation {
-	isMainTrack := map[string]bool{}
-	for _, entry := range listEntries(t, documents) {
+	entries, isMainTrack := listEntries(t, documents), map[string]bool{}
+	for _, entry := range entries {
 		for _, filePath := range append([]string{entry.path}, entry.variants...) {
 			for _, key := range documents[filePath].mainTrackKeys {
 				isMainTrack[key] = true
 			}
 		}
 	}
-	return groupEntries(t, documents, rootName, func(trackKey string) bool { return isMainTrack[trackKey] })
-}
-
-func groupEntries(t *tree, documents documentSet, rootName string, joinsEntries func(trackKey string) bool) []*presentation {
-	entries := listEntries(t, documents)
 	names, sets := nameEntries(entries, cmp.Or(t.directory, rootName+"/")), disjointSets{}
 	for _, entry := range entries {
 		for _, filePath := range append([]string{entry.path}, entry.mediaPlaylists...) {
 			for _, key := range documents[filePath].trackKeys {
-				if joinsEntries(key) {
+				if isMainTrack[key] {
 					sets.joinSets(names[entry], key)
 				}
 			}
@@ -96,14 +92,13 @@ func listEntries(t *tree, documents documentSet) (entries []*document) {
 
 // nameEntries returns each entry's path without the extension or, if its name is generic, its directory.
 func nameEntries(entries []*document, treeName string) map[*document]string {
-	isGeneric := func(name string) bool { return slices.Contains(genericNames, strings.ToLower(path.Base(name))) }
 	names, byDirectory := map[*document]string{}, map[string][]*document{}
 	for _, entry := range entries {
 		directory, stem := path.Split(trimExtension(entry.path))
 		names[entry], byDirectory[directory] = directory+stem, append(byDirectory[directory], entry)
-		if isGeneric(stem) && isGeneric(directory) {
+		if isGenericName(stem) && isGenericName(directory) {
 			names[entry] = getDirectory(strings.TrimSuffix(directory, "/"))
-		} else if isGeneric(stem) || stem == path.Base(treeName+directory) {
+		} else if isGenericName(stem) || stem == path.Base(treeName+directory) {
 			names[entry] = directory
 		}
 	}

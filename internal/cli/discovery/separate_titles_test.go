@@ -46,3 +46,14 @@ func TestWalkKeepsSimilarTitlesSeparate(t *testing.T) {
 		t.Run(name, func(t *testing.T) { assert.ElementsMatch(t, test.expected, describeWalk(test.source, Options{})) })
 	}
 }
+
+func newEpisodesWithSharedAudio(additionalTags string) memorySource {
+	entry := formatMultivariant("video.m3u8") + additionalTags + `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="../music.m3u8"`
+	return memorySource{
+		"a/master.m3u8": entry, "a/video.m3u8": formatMedia("0.ts"), "b/master.m3u8": entry, "b/video.m3u8": formatMedia("0.ts"), "music.m3u8": formatMedia("music.ts"),
+	}.addFiles("a/0.ts b/0.ts music.ts")
+}
+
+func TestSharedAudioOnlyVariantJoinsNoTitles(t *testing.T) {
+	assert.Len(t, describeWalk(newEpisodesWithSharedAudio("#EXT-X-STREAM-INF:BANDWIDTH=1\n../music.m3u8\n"), Options{}), 2)
+}

@@ -33,6 +33,8 @@ type Member struct {
 	File
 	// Path is the name in the uploaded archive. It is empty if the file is uploaded by itself.
 	Path string
+	// IsReferenced is true for an entry of a package and for what it references, unless Options.IsKnown has accepted the title.
+	IsReferenced bool
 }
 
 // Title is the files of one video.
@@ -46,8 +48,10 @@ type Title struct {
 	// EntryNames identify a package by its playlists: two packages with one Name are the same if they share one.
 	// It is empty for other titles, and for one that Options.IsKnown has accepted.
 	EntryNames []string
-	// AliasIDs maps the other Names that a title can have, depending on the playlists beside it and on the release, to their IDs.
-	AliasIDs map[string]string
+	// ShardKey, unless empty, selects the shard instead of ID. All titles of a directory with playlists have the same.
+	ShardKey string
+	// CheckComplete, unless nil, fails with ErrMayBeIncomplete if the title looks like a part of a package. It may read from the source.
+	CheckComplete func(context.Context) error
 	// Err is the reason why the title cannot be uploaded. ID is empty if a directory could not be listed.
 	Err error
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 )
 
+const unreferencedReason = "no valid playlist references it"
+
 var (
 	errTreeTooLarge = fmt.Errorf("a directory with playlists or parts has more than %d files below it: select its subdirectories one by one, or skip its playlists and parts with --exclude", maxTreeFileCount)
 	digitsPattern   = regexp.MustCompile(`\d+`)
@@ -46,7 +48,7 @@ func (w *walker) listTree(ctx context.Context, directory string) (*tree, error) 
 			t.rejected[file] = fmt.Sprintf("it has the same path as %q", other.Name)
 			t.ambiguousPaths[filePath] = t.ambiguousPaths[filePath] || other.EntityTag != file.EntityTag
 		default:
-			t.members, t.files[filePath] = append(t.members, Member{file, filePath}), file
+			t.members, t.files[filePath] = append(t.members, Member{File: file, Path: filePath}), file
 		}
 	}
 	return t, nil
@@ -142,7 +144,7 @@ func (d *division) findNamesake(filePath string) *presentation {
 
 // findNearest returns the value of the nearest directory of filePath that has one.
 func findNearest[T any](byDirectory map[string]T, filePath string) (value T) {
-	for directory := range listAncestors(filePath) {
+	for directory := range ListAncestors(filePath) {
 		if value, found := byDirectory[directory]; found {
 			return value
 		}
@@ -161,7 +163,13 @@ func (w *walker) belongsToPackage(d *division, filePath string) bool {
 // divideTree visits a title for each presentation, each directory of parts and each other video.
 func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet) {
 	presentations := findPresentations(t, documents, w.RootName)
-	d, merged := newDivision(presentations, documents), findMergedTitles(t, documents, w.RootName)
+	w.keepImportedNames(t, presentations)
+	d, renditionErrors, series, shardKey := newDivision(presentations, documents), findRenditions(presentations, t.directory), seriesSet{}, w.deriveID(t.directory)
+	for _, member := range t.members {
+		if d.referrers[member.Path] == nil {
+			series.addFile(member.File)
+		}
+	}
 	members := slices.DeleteFunc(slices.Clone(t.members), func(member Member) bool {
 		if d.referrers[member.Path] != nil || w.belongsToPackage(d, member.Path) {
 			return false
@@ -172,62 +180,80 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 			presentations = append(presentations, d.owners[directory])
 		}
 		isPart := w.isMainPart(member.Name) && d.owners[directory].entries == nil || w.CombinesParts && hasExtension(member.Path, audioExtensions...)
-		return !isPart && w.visitIfVideo(ctx, member.File, w.newAliasIDs(t, merged.findOwner(member.Path)))
+		return !isPart && w.visitIfVideo(ctx, member.File, series, t)
 	})
 	for _, member := range members {
 		if referrers := d.referrers[member.Path]; referrers != nil {
+			member.IsReferenced = true
 			for _, p := range referrers {
 				p.members = append(p.members, member)
 			}
 		} else if p := cmp.Or(d.findNamesake(member.Path), findNearest(d.owners, member.Path)); p != nil {
 			p.members = append(p.members, member)
-		} else if w.belongsToPackage(d, member.Path) || !hasExtension(member.Path, audioExtensions...) || !w.visitIfVideo(ctx, member.File, w.newAliasIDs(t, findNearest(merged.owners, member.Path))) {
-			w.VisitIgnored(member.Name, "no valid playlist references it")
+		} else if w.belongsToPackage(d, member.Path) || !hasExtension(member.Path, audioExtensions...) || !w.visitIfVideo(ctx, member.File, series, t) {
+			w.VisitIgnored(member.Name, unreferencedReason)
 		}
 	}
 	for _, p := range presentations {
-		title := w.newPackageTitle(t, p)
-		if len(p.entries) > 0 {
-			title.AliasIDs = w.newAliasIDs(t, merged.byEntry[p.entries[0]])
+		title := w.newPackageTitle(t, p, p.name)
+		if p.sharesDirectory && !w.IsKnown(title) { // Its directory's other files may now belong to any title.
+			p.members = slices.DeleteFunc(p.members, func(member Member) bool {
+				isForeign := !member.IsReferenced && d.findNamesake(member.Path) != p
+				if isForeign {
+					w.VisitIgnored(member.Name, unreferencedReason)
+				}
+				return isForeign
+			})
+			title = w.newPackageTitle(t, p, p.name)
 		}
-		title.Members, title.Err = trimCommonDirectory(p.members, p.name), cmp.Or(p.err, t.checkPaths(maps.Keys(p.paths)))
-		w.identifyPackage(title, t, p)
+		if title.Err = cmp.Or(p.err, t.checkPaths(maps.Keys(p.paths))); title.ID != shardKey {
+			title.ShardKey = shardKey
+		}
+		w.setCompletenessCheck(title, func(ctx context.Context) error {
+			if renditionErrors[p] != nil || !p.hasOnlyMediaPlaylists() {
+				return renditionErrors[p]
+			}
+			return w.checkSettled(ctx, title, t)
+		})
 		w.VisitTitle(title)
 	}
 }
 
-func (w *walker) newPackageTitle(t *tree, p *presentation) *Title {
-	title := w.newTitle(t.directory + p.name)
-	if entry, found := t.files[p.name]; found {
-		title.Name = entry.Name
-	}
-	return title
-}
-
-// newAliasIDs returns Title.AliasIDs for a part of merged, which may be nil.
-func (w *walker) newAliasIDs(t *tree, merged *presentation) map[string]string {
-	if merged == nil {
-		return nil
-	}
-	title := w.newPackageTitle(t, merged)
-	return map[string]string{title.Name: title.ID}
-}
-
-func (w *walker) identifyPackage(title *Title, t *tree, p *presentation) {
-	for _, name := range slices.Compact(p.entryNames) {
-		title.EntryNames = append(title.EntryNames, t.directory+name)
-	}
-	for _, entry := range p.entries {
-		for _, name := range []string{t.files[entry.path].Name, t.directory + getDirectory(entry.path)} {
-			title.AliasIDs[name] = w.deriveID(name)
+// keepImportedNames undoes the change of a playlist's name when it becomes, or ceases to be, the only one in its directory.
+func (w *walker) keepImportedNames(t *tree, presentations []*presentation) {
+	for _, p := range presentations {
+		if w.WasImported == nil || w.WasImported(w.newPackageTitle(t, p, p.name)) {
+			continue
+		}
+		names := []string{getDirectory(p.entries[0].path)}
+		for _, entry := range p.entries {
+			names = append(names, entry.path)
+		}
+		for _, name := range names {
+			if name != p.name && w.WasImported(w.newPackageTitle(t, p, name)) {
+				p.name, p.sharesDirectory = name, isDirectoryName(name) && !p.isGeneric
+				break
+			}
 		}
 	}
-	delete(title.AliasIDs, title.Name)
+}
+
+// newPackageTitle takes a directory or the path of an entry as name.
+func (w *walker) newPackageTitle(t *tree, p *presentation, name string) *Title {
+	title := w.newTitle(t.directory + name)
+	if entry, found := t.files[name]; found {
+		title.Name = entry.Name
+	}
+	for _, entryName := range slices.Compact(slices.Clone(p.entryNames)) {
+		title.EntryNames = append(title.EntryNames, t.directory+entryName)
+	}
+	title.Members = trimCommonDirectory(slices.Clone(p.members), name)
+	return title
 }
 
 // trimCommonDirectory makes the members' paths relative to the nearest directory of name that contains them all.
 func trimCommonDirectory(members []Member, name string) []Member {
-	for directory := range listAncestors(name) {
+	for directory := range ListAncestors(name) {
 		if slices.ContainsFunc(members, func(member Member) bool { return !strings.HasPrefix(member.Path, directory) }) {
 			continue
 		}

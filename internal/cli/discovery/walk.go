@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sovira/vodstore/internal/cli/lookupcache"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -30,12 +32,14 @@ type Options struct {
 	AcceptsAnyFile bool
 	// Mapping, unless nil, names the only titles.
 	Mapping *Mapping
-	// Public files stay in their package even if they are videos. Either may be nil.
-	Public, Excluded *video.PublicFiles
+	// Public files stay in their package even if they are videos. A title with a Complete file has no CheckComplete. Each may be nil.
+	Public, Excluded, Complete *video.PublicFiles
 	// The walks with ShardIndex 0 to ShardCount-1 together visit everything once. A ShardCount of 0 is 1.
 	ShardIndex, ShardCount uint64
 	// IsKnown, unless nil, reports whether an earlier walk found exactly this title, whose playlists are then not read.
 	IsKnown func(*Title) bool
+	// WasImported, unless nil, reports whether a package with these EntryNames was stored under this Name and ID, which it then keeps. It needs IsKnown.
+	WasImported func(*Title) bool
 
 	// Each file is a member of a title, is passed to VisitIgnored, or is below a directory that either function gets.
 	VisitTitle   func(*Title)
@@ -48,11 +52,13 @@ type walker struct {
 	group  errgroup.Group
 	// isLibrary means that the root has titles in subdirectories, so that its own files are not the parts of one title.
 	isLibrary bool
+	// writeChecks has the result of observeWrites for each directory with recent titles.
+	writeChecks lookupcache.Cache[[]string]
 }
 
 // Walk visits the titles of source, in memory that does not grow with their number. It ends early only with ctx.
 func Walk(ctx context.Context, source Source, options Options) {
-	w := &walker{Options: options, source: source}
+	w := &walker{Options: options, source: source, writeChecks: lookupcache.New[[]string]()}
 	w.group.SetLimit(maxConcurrentRequests)
 	if err := w.detectLibrary(ctx); err != nil {
 		w.VisitTitle(&Title{Err: err})
@@ -84,9 +90,12 @@ func (w *walker) startTask(task func()) {
 	}
 }
 
-func (w *walker) isInShard(key string) bool {
-	return xxh3.HashString(key)%max(w.ShardCount, 1) == w.ShardIndex
+// IsInShard reports whether key belongs to the shard with this index. A count of 0 is 1.
+func IsInShard(key string, index, count uint64) bool {
+	return xxh3.HashString(key)%max(count, 1) == index
 }
+
+func (w *walker) isInShard(key string) bool { return IsInShard(key, w.ShardIndex, w.ShardCount) }
 
 func (w *walker) deriveID(name string) string {
 	keepsExtension := w.KeepExtension || isDirectoryName(name) || !w.AcceptsAnyFile && !HasVideoExtension(name) && !IsPlaylist(name)
@@ -110,8 +119,12 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	var pending []File
 	entryCount := 0
 	visitPending := func() {
+		series := seriesSet{}
 		for _, entry := range pending {
-			w.visitEntry(ctx, entry)
+			series.addFile(entry)
+		}
+		for _, entry := range pending {
+			w.visitEntry(ctx, entry, series)
 		}
 		pending = nil
 	}
@@ -159,7 +172,7 @@ func (w *walker) explainExclusion(entry File) string {
 	return ""
 }
 
-func (w *walker) visitEntry(ctx context.Context, entry File) {
+func (w *walker) visitEntry(ctx context.Context, entry File, series seriesSet) {
 	reason := w.explainExclusion(entry)
 	if w.Mapping != nil && !w.Mapping.contains(entry.Name) {
 		reason = cmp.Or(reason, unmappedReason)
@@ -176,20 +189,20 @@ func (w *walker) visitEntry(ctx context.Context, entry File) {
 	case IsPlaylist(entry.Name):
 		w.VisitTitle(&Title{Name: entry.Name, Err: errTreeTooLarge})
 	case needsProbe(entry):
-		w.startTask(func() { w.visitFile(ctx, entry) })
+		w.startTask(func() { w.visitFile(ctx, entry, series) })
 	default:
-		w.visitFile(ctx, entry)
+		w.visitFile(ctx, entry, series)
 	}
 }
 
-func (w *walker) visitFile(ctx context.Context, file File) {
-	if !w.visitIfVideo(ctx, file, nil) {
+func (w *walker) visitFile(ctx context.Context, file File, series seriesSet) {
+	if !w.visitIfVideo(ctx, file, series, nil) {
 		w.VisitIgnored(file.Name, "not a video")
 	}
 }
 
-// visitIfVideo visits file as a title unless it is known to be no video.
-func (w *walker) visitIfVideo(ctx context.Context, file File, aliasIDs map[string]string) bool {
+// visitIfVideo visits file as a title unless it is known to be no video. t is nil outside a tree.
+func (w *walker) visitIfVideo(ctx context.Context, file File, series seriesSet, t *tree) bool {
 	isVideo := w.AcceptsAnyFile || HasVideoExtension(file.Name)
 	var err error
 	if !isVideo && needsProbe(file) {
@@ -200,7 +213,23 @@ func (w *walker) visitIfVideo(ctx context.Context, file File, aliasIDs map[strin
 		isVideo = err != nil || media.HasVideoSignature(header)
 	}
 	if isVideo {
-		w.VisitTitle(&Title{ID: w.deriveID(file.Name), SourceName: file.Name, Name: file.Name, Members: []Member{{File: file}}, AliasIDs: aliasIDs, Err: err})
+		title := &Title{ID: w.deriveID(file.Name), SourceName: file.Name, Name: file.Name, Members: []Member{{File: file}}, Err: err}
+		if t != nil {
+			title.ShardKey = w.deriveID(t.directory)
+		}
+		w.setCompletenessCheck(title, func(ctx context.Context) error {
+			if err := checkFileComplete(ctx, w.source, file, series); err != nil || !hasExtension(file.Name, ".ts") {
+				return err
+			}
+			return w.checkSettled(ctx, title, t)
+		})
+		w.VisitTitle(title)
 	}
 	return isVideo
+}
+
+func (w *walker) setCompletenessCheck(title *Title, check func(context.Context) error) {
+	if !w.AcceptsAnyFile && !slices.ContainsFunc(title.Members, func(member Member) bool { return w.Complete != nil && w.Complete.Contains(member.Name) }) {
+		title.CheckComplete = check
+	}
 }

@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/bbolt"
+
+	"github.com/sovira/vodstore/internal/cli/discovery"
 )
 
 const (
@@ -34,16 +38,43 @@ type Receipt struct {
 	// Fingerprint is that of the source's listing, and SHA256 is that of the video, or empty if that was already deleted.
 	Fingerprint string `json:"fingerprint"`
 	SHA256      string `json:"sha256"`
-	// MemberHashes identify the playlists and video files of a package: the low 32 bits of the XXH3 of each URL.
+	// MemberHashes identify the playlists and video files of a package: the sorted results of HashURL.
 	MemberHashes []uint32 `json:"member_hashes,omitempty"`
 	// PublicPatterns is the formatted list of the patterns that were published.
 	PublicPatterns string `json:"public_patterns"`
+	// IsRenamed means that an edited plan chose the ID, instead of the one that was derived with Prefix.
+	IsRenamed bool   `json:"renamed,omitempty"`
+	Prefix    string `json:"prefix,omitempty"`
+	// HasOrigin means that the cluster has the api.Origin of this listing.
+	HasOrigin bool `json:"has_origin,omitempty"`
+	// PlaylistURLs are those of all playlists and MPDs, without their extensions. They are not stored.
+	PlaylistURLs []string `json:"-"`
 }
 
-// HasSameKey reports whether two receipts name the same title, perhaps on different servers.
+// HashURL returns an element of MemberHashes.
+func HashURL(url string) uint32 { return uint32(xxh3.HashString(url)) }
+
+// Contains reports whether the title had the playlist or video file at url.
+func (r Receipt) Contains(url string) bool {
+	_, found := slices.BinarySearch(r.MemberHashes, HashURL(url))
+	return found || r.SourceURL == url
+}
+
+// IsEntry takes a file that the title contains, and reports whether it is an entry playlist or the title has none.
+func (r Receipt) IsEntry(url string) bool {
+	return len(r.EntryURLs) == 0 || discovery.IsPlaylist(url) && slices.Contains(r.EntryURLs, strings.TrimSuffix(url, path.Ext(url)))
+}
+
+// HasSameKey reports whether two receipts name the same title, perhaps on different servers. A title
+// stays the same when its entry becomes a rendition of a new one.
 func (r Receipt) HasSameKey(other Receipt) bool {
-	return r.SourceURL == other.SourceURL && (len(r.EntryURLs) == 0 || len(other.EntryURLs) == 0 ||
-		slices.ContainsFunc(r.EntryURLs, func(url string) bool { return slices.Contains(other.EntryURLs, url) }))
+	return r.SourceURL == other.SourceURL && (len(r.EntryURLs) == 0 || len(other.EntryURLs) == 0 || r.hasEntryOf(other) || other.hasEntryOf(r))
+}
+
+func (r Receipt) hasEntryOf(other Receipt) bool {
+	return slices.ContainsFunc(other.EntryURLs, func(url string) bool {
+		return slices.Contains(r.EntryURLs, url) || slices.Contains(r.PlaylistURLs, url)
+	})
 }
 
 // HasSameSource is HasSameKey for one server.

@@ -29,16 +29,11 @@ type Bucket struct {
 	isAnonymous  bool
 	retryTimeout time.Duration
 	// hasResponded is set by the first response. Until then, a network error suggests a wrong endpoint.
-	hasResponded atomic.Bool
+	hasResponded *atomic.Bool
 }
 
 // Open loads the credentials. location is s3://BUCKET or s3://BUCKET/DIRECTORY.
 func Open(location string, config Config) (*Bucket, error) {
-	rest, hasScheme := strings.CutPrefix(location, "s3://")
-	name, prefix, _ := strings.Cut(strings.TrimSuffix(rest, "/")+"/", "/")
-	if !hasScheme || name == "" {
-		return nil, fmt.Errorf("the source is %q, expected s3://BUCKET/PREFIX", location)
-	}
 	endpoint := config.Endpoint
 	if (endpoint.Scheme != "http" && endpoint.Scheme != "https") || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("--endpoint is %q, expected http://HOST:PORT or https://HOST", endpoint.Redacted())
@@ -49,7 +44,20 @@ func Open(location string, config Config) (*Bucket, error) {
 	}
 	// The library's retries end within seconds and exclude response bodies, so retryRequest replaces them.
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: config.Region, MaxRetries: 1})
-	return &Bucket{client: client, name: name, prefix: prefix, isAnonymous: keys == nil, retryTimeout: config.RetryTimeout}, err
+	if err != nil {
+		return nil, err
+	}
+	return (&Bucket{client: client, isAnonymous: keys == nil, retryTimeout: config.RetryTimeout, hasResponded: new(atomic.Bool)}).WithLocation(location)
+}
+
+// WithLocation returns another bucket or directory of the same server.
+func (b *Bucket) WithLocation(location string) (*Bucket, error) {
+	other := *b
+	rest, hasScheme := strings.CutPrefix(location, "s3://")
+	if other.name, other.prefix, _ = strings.Cut(strings.TrimSuffix(rest, "/")+"/", "/"); !hasScheme || other.name == "" {
+		return nil, fmt.Errorf("the source is %q, expected s3://BUCKET/PREFIX", location)
+	}
+	return &other, nil
 }
 
 // FormatURL returns the s3:// URL of a name that is relative to the prefix.

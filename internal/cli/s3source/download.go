@@ -25,21 +25,23 @@ var md5Pattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)
 // DownloadFile stores the decoded content of file at localPath. It repeats a failed transfer from its
 // start, so that the checksums cover all of it.
 func (b *Bucket) DownloadFile(ctx context.Context, file discovery.File, localPath string, addProgress func(byteCount int64)) error {
+	layout := &partLayout{}
 	_, err := retryRequest(ctx, b, "download "+b.FormatURL(file.Name), func() (any, error) {
 		output, err := os.OpenFile(localPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 		if err != nil {
 			return nil, err
 		}
-		return nil, cmp.Or(b.copyObject(ctx, file, file.Size, output, addProgress), output.Close())
+		return nil, cmp.Or(b.copyObject(ctx, file, file.Size, layout, output, addProgress), output.Close())
 	})
 	return err
 }
 
 // ReadStart implements discovery.Source.
 func (b *Bucket) ReadStart(ctx context.Context, file discovery.File, maxBytes int64) ([]byte, error) {
+	layout := &partLayout{}
 	return retryRequest(ctx, b, "download "+b.FormatURL(file.Name), func() ([]byte, error) {
 		var content bytes.Buffer
-		err := b.copyObject(ctx, file, min(file.Size, maxBytes), writerFunc(func(data []byte) {
+		err := b.copyObject(ctx, file, min(file.Size, maxBytes), layout, writerFunc(func(data []byte) {
 			content.Write(data[:min(len(data), int(maxBytes)-content.Len())])
 		}), func(int64) {})
 		return content.Bytes(), err
@@ -47,7 +49,7 @@ func (b *Bucket) ReadStart(ctx context.Context, file discovery.File, maxBytes in
 }
 
 // copyObject decodes the first length stored bytes of file. It verifies the checksums of a whole object.
-func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int64, destination io.Writer, addProgress func(int64)) (err error) {
+func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int64, layout *partLayout, destination io.Writer, addProgress func(int64)) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
@@ -74,6 +76,14 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 	digest := md5.New() //nolint:gosec // See the import.
 	expected := findUntypedChecksum(file.EntityTag, header)
 	checksum := expected.Type.Hasher() // nil without a checksum
+	if composite := findCompositeChecksum(file.EntityTag, header); isWhole && composite.IsSet() {
+		timer.Stop() // Each request for a part has its own timeout.
+		if err := layout.load(ctx, b, file); err != nil {
+			return err
+		} else if timer.Reset(idleTimeout); layout.sizes != nil {
+			expected, checksum = composite, newCompositeHash(composite.Type, layout.sizes)
+		}
+	}
 	decodeErr, err := copyDecoded(destination, io.TeeReader(body, writerFunc(func(data []byte) {
 		timer.Reset(idleTimeout)
 		digest.Write(data)

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// checkSuperseded returns why the title is omitted, if storing it would undo a takedown in a video that it contains.
+func (t *titleImport) checkSuperseded(ctx context.Context) (reason string, _ error) {
+	for id, sha256 := range t.entry.Supersedes {
+		if t.isReimport {
+			break
+		}
+		switch record, err := t.getVideo(ctx, id); {
+		case client.HasStatus(err, http.StatusNotFound) || err == nil && record.SHA256 != sha256:
+			return fmt.Sprintf("it has the files of video %q, which was deleted or changed; to store it, set its action to reimport in a plan", id), nil
+		case err != nil:
+			return "", err
+		case len(t.entry.Public) == 0:
+			continue
+		}
+		var files *api.PublicFiles
+		if err := t.retryWhileBusy(ctx, id, func() (err error) {
+			files, err = t.client.GetPublicFiles(ctx, id)
+			return err
+		}); err != nil {
+			return "", err
+		} else if slices.ContainsFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Denied || !file.Public && mayHaveHides(files) }) {
+			return fmt.Sprintf("--public could publish a file that is hidden in video %q, which it contains; import it without --public", id), nil
+		}
+	}
+	return "", nil
+}
+
+// undoAfterTakedown follows the commit of record, which can have no condition on another ID.
+func (t *titleImport) undoAfterTakedown(ctx context.Context, record *api.Video) (reason string, err error) {
+	if reason, err = t.checkSuperseded(ctx); reason == "" {
+		return "", err
+	}
+	writeContext, precondition := client.WithIdempotencyKey(ctx), client.Precondition{IfVersion: record.Version}
+	err = t.retryWhileBusy(ctx, record.ID, func() (err error) {
+		if t.stored == nil {
+			return t.client.DeleteVideoIf(writeContext, record.ID, precondition)
+		}
+		_, err = t.client.RollBack(writeContext, record.ID, t.stored.Version, precondition)
+		return err
+	})
+	if err != nil {
+		return "", fmt.Errorf("video %q must be deleted or rolled back, which has failed: %w; %s", record.ID, err, reason)
+	}
+	return reason, nil
+}
