@@ -49,16 +49,16 @@ func (g *gateway) listConnectionConditions(ctx context.Context, timeout time.Dur
 		return nil
 	}
 	list, err := callLeader(ctx, g, control.ListNodes, &control.Empty{}, timeout)
-	if err != nil {
-		list = &api.NodeList{}
-	}
-	isIgnored := map[string]bool{}
-	for _, node := range list.Nodes {
-		isIgnored[node.Name] = node.Down || node.State == api.NodeDrained
+	if err == nil { // A node that the leader omits has just been removed.
+		isExpected := map[string]bool{}
+		for _, node := range list.Nodes {
+			isExpected[node.Name] = !node.Down && node.State != api.NodeDrained
+		}
+		disconnected = slices.DeleteFunc(disconnected, func(node cluster.Node) bool { return !isExpected[node.Name] })
 	}
 	var condition api.Condition
 	// A node that has just returned answers a probe before it is connected again.
-	for _, node := range g.describeNodes(ctx, slices.DeleteFunc(disconnected, func(node cluster.Node) bool { return isIgnored[node.Name] })) {
+	for _, node := range g.describeNodes(ctx, disconnected) {
 		if node.Down {
 			condition.Nodes = append(condition.Nodes, node.Name)
 		}
