@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,7 @@ type catalogSalvageCommand struct {
 	catalogFlags `embed:""`
 	Apply        bool     `env:"-" help:"Apply the selected writes instead of listing them. It needs --all, --takedowns or arguments."`
 	All          bool     `env:"-" help:"Select every write."`
-	Takedowns    bool     `env:"-" help:"Select every delete, purge and hide."`
+	Takedowns    bool     `env:"-" help:"Select every write but uploads and rollbacks."`
 	JSON         bool     `help:"Print one JSON object for each write."`
 	Names        []string `arg:"" optional:"" name:"id-or-version" help:"Select the writes of these video IDs or versions."`
 }
@@ -85,25 +86,47 @@ func (c *catalogSalvageCommand) applyWrites(ctx context.Context, salvage *recove
 	return errors.Join(c.printWrites(applied), failures)
 }
 
+// salvagedWrite is a line of the command's output.
+type salvagedWrite struct {
+	ID            string             `json:"id"`
+	Write         recovery.WriteKind `json:"write"`
+	Version       string             `json:"version,omitempty"`
+	IsCurrent     bool               `json:"current"`
+	WrittenAt     time.Time          `json:"written_at,omitzero"`
+	FragmentCount int                `json:"fragment_count,omitempty"`
+	Patterns      []string           `json:"patterns,omitzero"`
+}
+
 func (c *catalogSalvageCommand) printWrites(writes []recovery.LostWrite) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	if !c.JSON && len(writes) > 0 {
-		fmt.Fprintln(table, "ID\tWRITE\tVERSION\tROLE\tWRITTEN\tFRAGMENTS")
+		fmt.Fprintln(table, "ID\tWRITE\tVERSION\tDETAIL")
 	}
 	for _, write := range writes {
-		role, fragmentCount := "retained", "-"
-		if write.IsCurrent {
-			role = "current"
-		}
-		fields := map[string]any{"id": write.ID, "write": write.Kind, "version": write.Version.String(), "role": role, "written_at": write.WrittenAt}
-		if write.Kind == recovery.WriteUpload {
-			fields["fragment_count"], fragmentCount = write.FragmentCount, fmt.Sprint(write.FragmentCount)
+		line := salvagedWrite{write.ID, write.Kind, "", write.IsCurrent, write.WrittenAt, write.FragmentCount, write.Patterns}
+		if write.Kind != recovery.WriteHide {
+			line.Version = write.Version.String()
 		}
 		if !c.JSON {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", write.ID, write.Kind, write.Version, role, write.WrittenAt.Format(time.RFC3339), fragmentCount)
-		} else if err := json.NewEncoder(os.Stdout).Encode(fields); err != nil {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", line.ID, line.Write, cmp.Or(line.Version, "all"), describeWrite(&write))
+		} else if err := json.NewEncoder(os.Stdout).Encode(line); err != nil {
 			return err
 		}
 	}
 	return table.Flush()
+}
+
+func describeWrite(write *recovery.LostWrite) string {
+	writtenAt := write.WrittenAt.Format(time.RFC3339)
+	switch {
+	case write.Kind == recovery.WriteHide:
+		return fmt.Sprintf("hides %.200q", write.Patterns)
+	case write.Kind == recovery.WriteRestriction:
+		return fmt.Sprintf("leaves %.200q public", write.Patterns)
+	case write.Kind != recovery.WriteUpload:
+		return writtenAt
+	case write.IsCurrent:
+		return fmt.Sprintf("%s, %d fragments, becomes current", writtenAt, write.FragmentCount)
+	}
+	return fmt.Sprintf("%s, %d fragments, is retained", writtenAt, write.FragmentCount)
 }

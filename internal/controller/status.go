@@ -99,7 +99,7 @@ func listWarnings(status *api.Status, view *health.View) (warnings []string) {
 	if status.Garbage.DeletionSuspended {
 		warnings = append(warnings, "the catalog is being rebuilt: deletion is suspended until every storage node has answered or has been down for the repair delay")
 	} else if count := status.Garbage.UnknownCopies; count > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d files belong to no record, so they are neither repaired nor drained: see vodstore catalog ambiguous", count))
+		warnings = append(warnings, fmt.Sprintf("%d files belong to no record: see vodstore catalog ambiguous", count))
 	}
 	return warnings
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -44,8 +46,19 @@ func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*c
 	if err != nil {
 		return nil, fmt.Errorf("pull copy %s of video %q: %w", request.Target.Key(request.Placement.Version), request.Placement.ID, err)
 	}
+	if !request.UnrecordedSince.IsZero() {
+		return &control.Empty{}, s.setModificationTime(request.Target.Key(request.Placement.Version), request.UnrecordedSince)
+	}
 	s.markers.MarkPulledCopy(ctx, request)
 	return &control.Empty{}, nil
+}
+
+func (s *server) setModificationTime(key video.CopyKey, modifiedAt time.Time) error {
+	description, err := s.store.DescribeCopy(key)
+	if err != nil {
+		return err
+	}
+	return os.Chtimes(description.Path, time.Time{}, modifiedAt)
 }
 
 // transferCopy calls releaseSlot if the target disk becomes unavailable.

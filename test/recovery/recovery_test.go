@@ -145,11 +145,11 @@ func TestVersionsWithoutMarkersAreLeftToTheOperator(t *testing.T) {
 	}
 	f.RestartAndWait(t, stopped...)
 	f.expected = map[string]*api.Video{original.ID: original}
-	f.waitUntilRecovered(3*video.TotalFragments - 1)
+	f.waitUntilRecovered(3 * video.TotalFragments) // with the repaired fragment
 
 	listing := f.RequireCatalogCommand(t, "ambiguous", "--json")
 	require.Equal(t, 3, strings.Count(listing, "\n"), listing)
-	require.Contains(t, listing, `"fragment_count":11,"id":"replaced","version":"`+adopted[0].Version)
+	require.Contains(t, listing, `"fragment_count":12,"id":"replaced","version":"`+adopted[0].Version)
 	for expected, arguments := range map[string][]string{"either --all or": nil, "neither the video ID nor": {original.Version}} {
 		output, err := f.RunCatalogCommand(t, "purge", arguments...)
 		require.Error(t, err)

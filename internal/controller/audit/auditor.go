@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,7 @@ type Auditor struct {
 	config           Config
 	report           atomic.Pointer[Report]
 	isAuditRequested atomic.Bool
+	ambiguous        *recovery.AmbiguousRepairer
 
 	states         map[video.NodeID]*auditState
 	conditions     map[video.NodeID]nodeCondition // at the start of the last scan
@@ -93,6 +95,7 @@ type Auditor struct {
 func New(config Config) *Auditor {
 	auditor := &Auditor{config: config, states: map[video.NodeID]*auditState{}}
 	auditor.report.Store(&Report{})
+	auditor.ambiguous = &recovery.AmbiguousRepairer{Fleet: config.Fleet, Logger: config.Logger, CountUnknownCopies: func() int { return auditor.GetReport().UnknownCopyCount }}
 	return auditor
 }
 
@@ -104,6 +107,10 @@ func (a *Auditor) RequestAudit() { a.isAuditRequested.Store(true) }
 
 // Run scans whenever that is due, until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	a.ambiguous.Catalog = a.config.Catalog.Catalog
+	repairs.Go(func() { a.ambiguous.Run(ctx) })
 	wait.Repeat(ctx, loop.CheckInterval, func() {
 		if a.isAuditRequested.Swap(false) {
 			a.nextAuditAt = time.Now()
@@ -245,7 +252,8 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 		} else if auditedAt, found := a.GetReport().AuditTimes[server.ID]; found {
 			report.AuditTimes[server.ID] = auditedAt
 		}
-		if drain := scan.drains[server.ID]; drain != nil {
+		hasAmbiguousFiles := state.unknown.count > 0 && server.IsUp() && !server.IsRetired && !a.ambiguous.HasCopiedFilesOf(server)
+		if drain := scan.drains[server.ID]; drain != nil && !hasAmbiguousFiles {
 			loop.LogFailure(ctx, a.config.Logger, "finishing a drain", a.finishDrain(ctx, server, drain, scan.retiredVersions[server.ID]))
 		}
 	}

@@ -81,16 +81,8 @@ func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*
 	if count := version.CountFragments(); count < video.DataFragments {
 		return nil, fmt.Errorf("%d fragments are available, expected at least %d", count, video.DataFragments)
 	}
-	record := video.Record{
-		ID: version.ID, Version: version.Version, CreatedAt: version.ModifiedAt, Generation: 1,
-		FragmentBytes: version.FragmentBytes, ManifestChecksum: version.manifestChecksum, Homes: chooseHomes(nil, version.wholeCopies),
-	}
-	placement, priority := &video.Placement{Record: record}, fetch.Priority{Background: true}
-	for _, stored := range version.wholeCopies {
-		if record.Homes[stored.Fragment] != stored {
-			placement.Extras = append(placement.Extras, stored)
-		}
-	}
+	placement, priority := version.newPlacement(version.wholeCopies), fetch.Priority{Background: true}
+	record := placement.Record
 	manifestContext, cancel := context.WithTimeout(ctx, objectReadTimeout)
 	defer cancel()
 	layout, err := a.reader.ReadManifest(manifestContext, placement, priority)

@@ -30,6 +30,16 @@ type AmbiguousVersion struct {
 // CountFragments returns the number of fragments that have a whole copy. Adoption needs 8.
 func (v *AmbiguousVersion) CountFragments() int { return countFragments(v.wholeCopies) }
 
+// newPlacement returns what the headers show of the version's record, with those of its whole copies that are in sources.
+func (v *AmbiguousVersion) newPlacement(sources []video.Copy) *video.Placement {
+	placement := &video.Placement{Record: video.Record{
+		ID: v.ID, Version: v.Version, CreatedAt: v.ModifiedAt, Generation: 1,
+		FragmentBytes: v.FragmentBytes, ManifestChecksum: v.manifestChecksum, Homes: chooseHomes(nil, sources),
+	}}
+	placement.Extras = slices.DeleteFunc(slices.Clone(sources), func(stored video.Copy) bool { return placement.Homes[stored.Fragment] == stored })
+	return placement
+}
+
 // AmbiguousList is sorted by video ID, and within one ID from the newest version.
 type AmbiguousList struct {
 	Versions []*AmbiguousVersion
@@ -43,6 +53,10 @@ func ListAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *
 	if err != nil {
 		return nil, err
 	}
+	return listAmbiguousVersions(ctx, store, newNodeSet(client, registered))
+}
+
+func listAmbiguousVersions(ctx context.Context, store *catalog.Catalog, nodes nodeSet) (*AmbiguousList, error) {
 	if err := store.CheckComplete(ctx); err != nil {
 		return nil, err
 	}
@@ -50,7 +64,7 @@ func ListAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *
 	if err != nil {
 		return nil, err
 	}
-	list, nodes, candidates := &AmbiguousList{}, newNodeSet(client, registered), map[video.Version]*AmbiguousVersion{}
+	list, candidates := &AmbiguousList{}, map[video.Version]*AmbiguousVersion{}
 	failures := readInventories(ctx, nodes, func(id video.NodeID, inventory *control.Inventory) {
 		for _, key := range slices.Concat(inventory.Keys, inventory.UnreadableKeys) {
 			if _, isRecorded := slices.BinarySearchFunc(recorded, key.Version, compareVersions); isRecorded {

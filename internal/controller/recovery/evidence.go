@@ -120,7 +120,7 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 		setEntry(&evidence.notices, notice.ID, *notice)
 	}
 	if hiding := marker.Hiding; hiding != nil {
-		// A storage node of v0.6.0 drops Order, without which an applied hiding has no effect.
+		// A storage node of v0.6.0 has stored no Order, without which an applied hiding has no effect.
 		if known := evidence.hidings[hiding.ID]; known == nil || hiding.IsApplied && known.Order == 0 {
 			setEntry(&evidence.hidings, hiding.ID, hiding)
 		}

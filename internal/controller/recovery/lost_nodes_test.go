@@ -87,15 +87,3 @@ func TestVersionOfReturnedLostNodesSurvivesABackupFromBeforeTheirLoss(t *testing
 		require.Len(f, f.listVersions(), 2)
 	})
 }
-
-// loseCurrentVersion returns two versions with patterns. The catalog lacks the later one, and its nodes 1 to 12 are up again.
-func (f *fixture) loseCurrentVersion(patterns ...string) (known, lost *video.Record) {
-	f.publishMarkers()
-	known = f.uploadVideo("pilot", 13, 0)
-	f.setPatterns(known, patterns...)
-	f.setDownNodes(13, nodeCount)
-	lost = f.uploadVideo("pilot", 1, 0)
-	f.setPatterns(lost, patterns...)
-	f.recoverWithLostNodes(12)
-	return known, lost
-}

@@ -149,7 +149,7 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	}
 	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
-		if stored.HasUnlistedNodes = covered.hasUnlistedNodes(); isRunning {
+		if isRunning {
 			stored.RetiringNodes = covered.retiring
 		}
 		stored.DiscardedLogs = stored.DiscardedLogs.Merge(covered.discardedLogs)

@@ -19,24 +19,31 @@ type WriteKind string
 
 // The kinds of writes. Those of one video are applied in this order.
 const (
-	WriteDelete   WriteKind = "delete"
-	WriteRollback WriteKind = "rollback"
-	WriteUpload   WriteKind = "upload"
-	WritePurge    WriteKind = "purge"
+	// WriteHide hides files in all versions, and WriteRestriction shortens the list of one version's public files.
+	WriteHide        WriteKind = "hide"
+	WriteRestriction WriteKind = "restriction"
+	WriteDelete      WriteKind = "delete"
+	WriteRollback    WriteKind = "rollback"
+	WriteUpload      WriteKind = "upload"
+	WritePurge       WriteKind = "purge"
 )
 
 // LostWrite is in the markers of retired nodes, but not in the catalog. The client may or may not have got its acknowledgement.
 type LostWrite struct {
 	Kind WriteKind
-	// Reference has the version that the write creates, restores or removes.
+	// Reference has the version that the write creates, changes or removes, or none for a hide.
 	video.Reference
+	// WrittenAt is zero for a hide or a restriction.
 	WrittenAt time.Time
 	// IsCurrent means that the version becomes the current one, or that the write removes the current one.
 	IsCurrent bool
 	// FragmentCount is the number of an upload's fragments on the nodes that answer. It needs 8.
 	FragmentCount int
+	// Patterns select the files that a hide hides, or that stay public after a restriction.
+	Patterns []string
 
-	record *video.Record
+	record           *video.Record
+	previousPatterns []string
 }
 
 // IsTakedown reports whether the write removes content.
@@ -125,7 +132,18 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 	versions, newest := planner.mergeVersions(state, evidence)
 	slices.SortFunc(versions, func(a, b *mergedVersion) int { return cmp.Compare(b.order, a.order) })
 	current := state.GetCurrent()
+	var hides []LostWrite
+	if patterns := listLostHides(state, evidence); len(patterns) > 0 {
+		hides = append(hides, LostWrite{Kind: WriteHide, Reference: video.Reference{ID: state.ID}, Patterns: patterns})
+	}
 	for _, merged := range versions {
+		if merged.stored != nil && !merged.isRemoved {
+			if patterns := restrictToMarkedPatterns(merged); !slices.Equal(patterns, merged.stored.Patterns) {
+				hides = append(hides, LostWrite{
+					Kind: WriteRestriction, Reference: merged.stored.Reference(), IsCurrent: merged.stored == current, Patterns: patterns, previousPatterns: merged.stored.Patterns,
+				})
+			}
+		}
 		write := LostWrite{Reference: video.Reference{ID: state.ID, Version: merged.version}, IsCurrent: merged == newest, record: merged.getRecord()}
 		order := merged.order
 		switch {
@@ -151,9 +169,9 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 	kinds := []WriteKind{WriteDelete, WriteRollback, WriteUpload, WritePurge}
 	slices.SortStableFunc(writes, func(a, b LostWrite) int { return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind) })
 	if len(writes) > 0 && writes[0].Kind == WriteDelete { // It removes the retained versions too.
-		return slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WritePurge || write.Kind == WriteRollback })
+		writes = slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WritePurge || write.Kind == WriteRollback })
 	}
-	return writes
+	return append(hides, writes...)
 }
 
 // locateFragments returns the record of a version that the catalog lacks, and the number of its homes that have their file.
@@ -188,7 +206,7 @@ func (s *Salvage) ApplyWrites(ctx context.Context, id string, isSelected func(*L
 		if !isSelected(&write) {
 			continue
 		} else if err := s.applyWrite(ctx, &write, isUnchanged); err != nil {
-			return applied, fmt.Errorf("%s of version %s: %w", write.Kind, write.Version, err)
+			return applied, fmt.Errorf("apply the %s: %w", write.Kind, err)
 		}
 		applied = append(applied, write)
 	}
@@ -197,6 +215,10 @@ func (s *Salvage) ApplyWrites(ctx context.Context, id string, isSelected func(*L
 
 func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, isUnchanged video.Precondition) (err error) {
 	switch write.Kind {
+	case WriteHide:
+		return s.catalog.HideDuringRebuild(ctx, write.ID, write.Patterns)
+	case WriteRestriction:
+		return s.restrictPatterns(ctx, write)
 	case WriteDelete:
 		return s.catalog.DeleteVideoIf(ctx, write.ID, isUnchanged)
 	case WriteRollback:
@@ -205,7 +227,7 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, isUnchanged 
 		_, err = s.catalog.PurgeRetainedVersions(ctx, write.ID, new(write.record.GetPublicVersion()), video.Precondition{})
 	case WriteUpload:
 		if write.FragmentCount < video.DataFragments {
-			return fmt.Errorf("%d fragments are available, expected at least %d", write.FragmentCount, video.DataFragments)
+			return fmt.Errorf("version %s: %d fragments are available, expected at least %d", write.Version, write.FragmentCount, video.DataFragments)
 		}
 		return s.catalog.SalvageVersion(ctx, *write.record, write.IsCurrent)
 	}

@@ -153,3 +153,28 @@ func TestSalvageRefusesAnUploadWithTooFewFragments(t *testing.T) {
 		require.ErrorContains(f, err, "7 fragments are available")
 	})
 }
+
+func TestSalvageHidesFilesAndPublishesNone(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		hidden, restricted := f.uploadVideo("hidden", 13, 0), f.uploadVideo("restricted", 13, 0)
+		f.setPatterns(hidden, "*.jpg")
+		f.setPatterns(restricted, "poster.jpg", "still.jpg")
+		f.loseWrites(func() {
+			require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "hidden", []string{"poster.jpg"}))
+			f.setPatterns(restricted, "still.jpg", "added.jpg")
+		})
+		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "hidden", []string{"later.jpg"}))
+		require.True(f, f.isServed(hidden, "poster.jpg") && f.isServed(restricted, "poster.jpg"))
+		_, listed := f.listLostWrites()
+		require.Equal(f, []string{"hidden hide", "restricted restriction"}, listed)
+		for _, recoverFiles := range []func(){f.salvageAll, func() { f.recoverWithoutNodes(0, 0) }} {
+			recoverFiles()
+			for _, record := range []*video.Record{hidden, restricted} {
+				require.Equal(f, []bool{false, true, false}, []bool{f.isServed(record, "poster.jpg"), f.isServed(record, "still.jpg"), f.isServed(record, "later.jpg")})
+			}
+			require.False(f, f.isServed(restricted, "added.jpg"))
+		}
+	})
+}

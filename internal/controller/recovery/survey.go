@@ -192,17 +192,6 @@ func (c *coverage) isSufficient() bool {
 // isExhaustive reports whether a roster proves that no further node exists.
 func (c *coverage) isExhaustive() bool { return len(c.unread) == 0 && c.lastNodeID > 0 }
 
-// hasUnlistedNodes reports whether an ID up to lastNodeID is not expected. Its node may return with versions that this rebuild lacks.
-func (c *coverage) hasUnlistedNodes() bool {
-	var listedCount video.NodeID
-	for id := range c.expected {
-		if 0 < id && id <= c.lastNodeID {
-			listedCount++
-		}
-	}
-	return listedCount < c.lastNodeID
-}
-
 // intersectsEveryQuorum reports whether one of any MaxUnreadNodes+1 nodes is readable and has kept its disks.
 func (c *coverage) intersectsEveryQuorum() bool {
 	return c.answeredCount >= video.DataFragments && len(c.unread)+c.emptiedCount <= markers.MaxUnreadNodes

@@ -40,8 +40,6 @@ type RebuildState struct {
 	LostNodes []video.NodeID
 	// RetiringNodes are the LostNodes without which the pass has begun. It retires them at its end, even if they have returned.
 	RetiringNodes []video.NodeID `cbor:",omitempty"`
-	// HasUnlistedNodes means that the rosters lack a node ID, whose node may have been lost in an earlier rebuild.
-	HasUnlistedNodes bool `cbor:",omitempty"`
 	// IsRunning means that enough nodes are readable to apply markers.
 	IsRunning bool
 	// The markers of the first AppliedPartitionCount of PartitionCount partitions have been applied.

@@ -13,9 +13,3 @@ type DataDirectory struct {
 	// NodeID is that of the node which has recorded the directory, or 0.
 	NodeID video.NodeID
 }
-
-// DirectoryRecord has all data directories of one storage node.
-type DirectoryRecord struct {
-	NodeName string
-	ByPath   map[string]DataDirectory
-}

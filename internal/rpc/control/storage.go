@@ -105,6 +105,8 @@ type PullRequest struct {
 	Endangered bool
 	// PatternMarkers are stored with the marker of the record, which may be the only one that a rebuild finds.
 	PatternMarkers []video.Marker
+	// UnrecordedSince, unless zero, means that the version is ambiguous. The copy gets that modification time, and no marker.
+	UnrecordedSince time.Time `cbor:",omitzero"`
 }
 
 // FlashAssignment replaces the read replicas that a node keeps wholly on flash. The node copies them
