@@ -136,7 +136,7 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	}
 	require.NoError(n.t, n.kill(lateNodes[video.ParityFragments:]))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, gateways...))
-	n.checkRebuiltRecords(unreadNodes, backupPath != "")
+	n.checkRebuiltRecords(unreadNodes)
 	require.NoError(n.t, n.kill(unreadNodes))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, n.cluster.Processes...))
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
@@ -150,10 +150,9 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	})
 }
 
-// checkRebuiltRecords requires that the recorded copies exist after a rebuild. A known issue covers the source of
-// a move between unreadNodes, and a backup's extra copies and read replicas.
-func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process, hasBackup bool) {
-	var absent, excused []storedFile
+// checkRebuiltRecords requires that the recorded copies exist after a rebuild, also on unreadNodes.
+func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process) {
+	var absent []storedFile
 	var after map[string]map[string]reference
 	require.NoError(n.t, waitUntil(recoveryTimeout, func(ctx context.Context) error {
 		before, err := listReferences(ctx, n.catalog)
@@ -163,26 +162,11 @@ func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process, has
 		}
 		return err
 	}))
-	unreadKeys := map[string][]string{}
-	for _, process := range unreadNodes {
-		unreadKeys[process.Name] = slices.Collect(maps.Keys(listCopyFiles(process)))
-		for key := range n.damagedFiles.Range {
-			if file := key.(storedFile); file.node == process.Name {
-				unreadKeys[file.node] = append(unreadKeys[file.node], file.key)
-			}
-		}
-	}
 	for _, file := range absent {
-		switch {
-		case after[file.node][file.key] < referenceExtra:
-		case isMovedBetweenNodes(file, unreadKeys), hasBackup && after[file.node][file.key] == referenceExtra:
-			excused = append(excused, file)
-		default:
-			n.t.Errorf("%s: a rebuilt record names the absent copy %s on %s; reference %d, unread nodes %v", formatTime(getTime()), file.key, file.node, after[file.node][file.key], slices.Sorted(maps.Keys(unreadKeys)))
+		if after[file.node][file.key] >= referenceExtra {
+			isUnread := slices.ContainsFunc(unreadNodes, func(process *localcluster.Process) bool { return process.Name == file.node })
+			n.t.Errorf("%s: a rebuilt record names the absent copy %s on %s; reference=%d, isUnread=%t", formatTime(getTime()), file.key, file.node, after[file.node][file.key], isUnread)
 		}
-	}
-	if len(excused) > 0 {
-		n.t.Logf("%srebuilt_record_names_absent_copy: %v", knownIssuePrefix, excused)
 	}
 }
 

@@ -236,7 +236,9 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 	a.isOutstanding, a.hasUnknownFiles = len(scan.drains) > 0, false
 	for _, server := range view.Registered {
 		state := a.states[server.ID]
-		report.UnknownCopyCount += state.unknown.count
+		if server.IsAvailable() { // The count of a node that is down would outlast an adoption.
+			report.UnknownCopyCount += state.unknown.count
+		}
 		if state.isCounted {
 			report.countedSessions[server.ID] = state.session
 		}

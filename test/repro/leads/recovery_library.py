@@ -1,0 +1,1 @@
+../recovery/recovery_library.py
