@@ -246,7 +246,11 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring, fallbackRing
 		return len(listTargets(videoID)) > 0
 	}
 	for shardIndex := 0; shardIndex < p.Catalog.ShardCount() && len(needsMarkers) > len(sender.failures); shardIndex++ {
-		err := p.Catalog.ScanWitnessMarkers(ctx, shardIndex, isSelected, func(id string, added []video.Marker) { sender.add(ctx, listTargets(id), added) })
+		addMarkers := func(id string, added []video.Marker) { sender.add(ctx, listTargets(id), added) }
+		err := p.Catalog.ScanWitnessMarkers(ctx, shardIndex, isSelected, addMarkers)
+		if err == nil && len(fallbackRing) > 0 { // Any nodes may hold these, so only a drain must repeat them.
+			err = p.Catalog.ScanRequestMarkers(ctx, shardIndex, addMarkers)
+		}
 		if err != nil {
 			return err
 		}
