@@ -125,8 +125,13 @@ func describeWrite(write *recovery.LostWrite) string {
 		return fmt.Sprintf("leaves %.200q public", write.Patterns)
 	case write.Kind != recovery.WriteUpload:
 		return writtenAt
-	case write.IsCurrent:
-		return fmt.Sprintf("%s, %d fragments, becomes current", writtenAt, write.FragmentCount)
 	}
-	return fmt.Sprintf("%s, %d fragments, is retained", writtenAt, write.FragmentCount)
+	detail := fmt.Sprintf("%s, %d fragments, is retained", writtenAt, write.FragmentCount)
+	if write.IsCurrent {
+		detail = fmt.Sprintf("%s, %d fragments, becomes current", writtenAt, write.FragmentCount)
+	}
+	if len(write.Patterns) > 0 {
+		detail += fmt.Sprintf("; its public files %.200q need vodstore files publish", write.Patterns)
+	}
+	return detail
 }

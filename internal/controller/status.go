@@ -76,6 +76,9 @@ func (l *leader) getStatus() *api.Status {
 		}
 	}
 	status.Warnings = slices.Concat(status.Warnings, listWarnings(status, view), l.clocks.listWarnings(), diskWarnings[:min(len(diskWarnings), maxDiskWarnings)])
+	if names := l.publisher.ListAbsentNodes(); len(names) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the storage nodes %s have not returned since the last rebuild: start them, or run vodstore node remove", strings.Join(names, ", ")))
+	}
 	status.Rebuild = l.rebuilder.GetStatus()
 	status.Health = l.assessHealth(status, view, report)
 	return status

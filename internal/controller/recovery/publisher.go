@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,7 +36,8 @@ type Publisher struct {
 	renewedAt      time.Time
 	pacer          loop.Pacer
 	// witnesses has the nodes of the last ring whose markers were published, and of all later rings.
-	witnesses atomic.Pointer[map[video.NodeID]uint64]
+	witnesses   atomic.Pointer[map[video.NodeID]uint64]
+	absentNames atomic.Pointer[[]string]
 }
 
 // witnessState changes whenever a node may lack markers that it should hold.
@@ -64,6 +66,9 @@ func (p *Publisher) IsWitness(id video.NodeID) bool {
 	_, isWitness := (*witnesses)[id]
 	return isWitness
 }
+
+// ListAbsentNodes returns the nodes of the roster that have not registered since the last rebuild.
+func (p *Publisher) ListAbsentNodes() []string { return *cmp.Or(p.absentNames.Load(), new([]string)) }
 
 func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	if p.published == nil || time.Since(p.renewedAt) > renewalInterval {
@@ -199,14 +204,16 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 			roster.Names[id] = name
 		}
 	}
+	maps.DeleteFunc(roster.Names, func(id video.NodeID, _ string) bool { return roster.Retired.Contains(id) })
+	p.absentNames.Store(new(slices.Sorted(maps.Values(roster.Names))))
 	for _, server := range view.Registered {
 		roster.LastNodeID = max(roster.LastNodeID, server.ID)
 		// A restore by v0.7.0 has left the nodes that were removed after its backup in this state.
-		if !server.IsUnlisted || server.IsUp() || !server.IsLeaving() || slices.Contains(state.AppliedNodes, server.ID) {
+		isRemoved := server.IsUnlisted && !server.IsUp() && server.IsLeaving() && !slices.Contains(state.AppliedNodes, server.ID)
+		if !isRemoved && !roster.Retired.Contains(server.ID) {
 			roster.Names[server.ID] = server.Name
 		}
 	}
-	maps.DeleteFunc(roster.Names, func(id video.NodeID, _ string) bool { return roster.Retired.Contains(id) })
 	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) || !maps.Equal(roster.Retired, p.roster.Retired) {
 		if roster.LastAssignedNodeID, err = p.Catalog.GetLastNodeID(ctx); err != nil {
 			return err

@@ -133,6 +133,9 @@ func TestNodeThatMissedARebuildDelaysTheExpiryOfDeletes(t *testing.T) {
 		f.publishMarkers()
 		f.setDownNodes(1, 1)
 		f.recoverCatalog(nil)
+		publisher := &Publisher{}
+		f.runPublisher(publisher)
+		require.Equal(f, []string{"storage-1"}, publisher.ListAbsentNodes())
 		auditTimes := catalog.AuditTimes{}
 		for _, node := range f.registered[1:] {
 			auditTimes[node.ID] = 1000

@@ -39,7 +39,7 @@ type LostWrite struct {
 	IsCurrent bool
 	// FragmentCount is the number of an upload's fragments on the nodes that answer. It needs 8.
 	FragmentCount int
-	// Patterns select the files that a hide hides, or that stay public after a restriction.
+	// Patterns select the files that a hide hides, that stay public after a restriction, or that were public in an upload and are not published.
 	Patterns []string
 
 	record           *video.Record
@@ -157,6 +157,9 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		case merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && len(merged.copies) > 0:
 			write.Kind = WriteUpload
 			write.record, write.FragmentCount = locateFragments(planner, merged)
+			if merged.patternChange != nil {
+				write.Patterns = merged.patternChange.Patterns
+			}
 			if current != nil {
 				write.record.Generation = max(write.record.Generation, getRaisedOrder(merged, versions, current.FirstCreatedAt))
 			}

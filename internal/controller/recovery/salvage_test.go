@@ -132,6 +132,8 @@ func TestSalvagedVersionHasNoPublicFiles(t *testing.T) {
 			lost = f.uploadVideo("pilot", 1, 0)
 			f.setPatterns(lost, "poster.jpg")
 		})
+		salvage, _ := f.listLostWrites()
+		require.Equal(f, []string{"poster.jpg"}, salvage.Writes[0].Patterns)
 		for _, recoverVersion := range []func(){f.salvageAll, func() { f.recoverWithoutNodes(0, 0) }} {
 			recoverVersion()
 			f.requireCurrent(lost)
