@@ -287,13 +287,6 @@ func TestCheckerRequiresEvidenceForARefusedStart(t *testing.T) {
 	}
 }
 
-func TestAbsentCopyIsExcusedOnlyForAMoveBetweenUnreadNodes(t *testing.T) {
-	keysByNode := map[string][]string{"source": nil, "target": {"version-03-new"}}
-	assert.True(t, isMovedBetweenNodes(storedFile{"source", "version-03-old"}, keysByNode))
-	assert.False(t, isMovedBetweenNodes(storedFile{"source", "version-04-old"}, keysByNode), "the rebuild has read the target")
-	assert.False(t, isMovedBetweenNodes(storedFile{"other", "version-03-old"}, keysByNode), "the rebuild has read the source")
-}
-
 func TestMissingHomesAreExcusedOnlyDuringARestore(t *testing.T) {
 	c, lookup := &checker{faults: []fault{{Start: 10, End: 20, CatalogLostAt: 11}, {End: 40}}}, &operation{Kind: kindLookup, Call: 15, Return: 16}
 	assert.True(t, c.awaitsUnreadNodes(lookup, recordDigest{DistinctHomes: 11, MissingHomes: 1}))

@@ -41,7 +41,8 @@ func (c client) isAnswer(err error) bool {
 }
 
 func (s *simulation) mayRefuse(err error, models ...*videoModel) bool {
-	if errors.Is(err, catalog.ErrTooFewMarkers) && len(s.fleet.listNodes(false)) > video.ParityFragments && slices.ContainsFunc(models, (*videoModel).mayHavePendingWrite) {
+	mayHavePendingWrite := func(model *videoModel) bool { return model.mayHavePendingWrite(s.stoppedAt) }
+	if errors.Is(err, catalog.ErrTooFewMarkers) && len(s.fleet.listNodes(false)) > video.ParityFragments && slices.ContainsFunc(models, mayHavePendingWrite) {
 		return true
 	}
 	return errors.Is(err, catalog.ErrUnavailable) && s.availableAt.IsZero()
@@ -123,13 +124,13 @@ func (c client) checkDenyList() {
 }
 
 // checkHomes allows an absent home for a fragment that was on a wiped disk, and for one that had
-// moved to a late node, since only that node knows of the move. The record must then name no node that the rebuild has read.
+// moved to a late node, since only that node knows of the move. The record must then name no node.
 func (c client) checkHomes(record *video.Record) {
 	var absent []video.Copy
 	c.fleet.update(func() {
 		absent = slices.DeleteFunc(slices.Clone(record.Homes[:]), func(home video.Copy) bool {
 			return c.fleet.findHolder(record.Version, home) != nil || c.fleet.wasWiped[fragmentKey{record.Version, home.Fragment}] ||
-				c.isOnLateNode(record.Version, home.Fragment) && !slices.ContainsFunc(c.fleet.nodes, func(node *storageNode) bool { return node.id == home.Node && !c.isLate(node) })
+				home.Node == 0 && c.isOnLateNode(record.Version, home.Fragment)
 		})
 	})
 	if len(absent) > 0 && c.model.isRequired(record.Version) {

@@ -58,6 +58,7 @@ type simulation struct {
 
 	backups     [][]byte
 	memberDisk  memoryetcd.History // of a metadata member that has stopped
+	stoppedAt   time.Time          // when storage nodes were last stopped
 	lostAt      time.Time          // when the catalog was last lost
 	cutOffAt    time.Time          // the first of the losses between which a gateway may not have polled the catalog
 	availableAt time.Time          // since when the catalog answers; zero during a recovery

@@ -232,10 +232,13 @@ func (m *videoModel) trackWrite(effect func(*videoState), partialEffects []func(
 	})
 }
 
-func (m *videoModel) mayHavePendingWrite() (mayHave bool) {
+// mayHavePendingWrite includes an expiry that the controller began before it noticed the outage of stoppedAt.
+func (m *videoModel) mayHavePendingWrite(stoppedAt time.Time) (mayHave bool) {
 	m.update(func() {
 		for state := range m.states {
-			mayHave = mayHave || slices.ContainsFunc(state.versions[:], func(version versionState) bool { return version.role != roleAbsent && !version.isRequired() })
+			mayHave = mayHave || slices.ContainsFunc(state.versions[:], func(version versionState) bool {
+				return version.role == roleLeftOver || version.role == roleRetained && version.changedAt.Add(retention-2*clockError).Before(stoppedAt)
+			})
 		}
 		mayHave = mayHave || m.hasUnconfirmedWrite
 	})

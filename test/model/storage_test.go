@@ -98,6 +98,7 @@ func (s *simulation) addStorageNodes(count int) {
 }
 
 func (s *simulation) stopStorageNodes(nodes []*storageNode) {
+	s.stoppedAt = time.Now()
 	for _, node := range nodes {
 		node.stop()
 	}
@@ -157,6 +158,9 @@ func (s *simulation) handleFileProcedures(node *storageNode, markers *markerstor
 	control.GetInventory.Handle(node.Mux, func(_ context.Context, request *control.InventoryRequest) (inventory *control.Inventory, _ error) {
 		s.fleet.update(func() { inventory = request.BuildInventory(inventoryID, slices.Collect(maps.Keys(node.files)), nil) })
 		return inventory, nil
+	})
+	control.DescribeCopy.Handle(node.Mux, func(context.Context, *video.CopyKey) (*control.CopyDescription, error) {
+		return &control.CopyDescription{}, nil
 	})
 	control.VerifyCopy.Handle(node.Mux, func(_ context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
 		if !s.fleet.hasFile(node, request.Key) {

@@ -59,7 +59,7 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	// After a restore, a replaced version may be the target of a rollback that the backup lacks.
 	isSuspended, suspensionErr := c.config.Catalog.IsDeletionSuspended(ctx, shardIndex)
 	// An expiry whose markers fail would leave its video unreadable.
-	canExpire := !isSuspended && c.countAvailableNodes() > markers.MaxUnreadNodes
+	canExpire := !isSuspended && c.countMarkerNodes() > markers.MaxUnreadNodes
 	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
 		entryCount++
 		if expired := *record; expired.ExpiresAt.Before(now) && canExpire {
@@ -96,9 +96,10 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, updates.Wait())
 }
 
-func (c *Collector) countAvailableNodes() (count int) {
+// countMarkerNodes counts the available nodes whose markers a rebuild would wait for.
+func (c *Collector) countMarkerNodes() (count int) {
 	for _, server := range c.config.Fleet.GetView().Registered {
-		if server.IsAvailable() && server.Mode == cluster.ModeActive {
+		if server.IsAvailable() && server.Mode == cluster.ModeActive && !server.IsUnlisted && c.config.Catalog.GetRosterLimit().Includes(server.ID) {
 			count++
 		}
 	}
