@@ -26,3 +26,15 @@ The configuration of VP9, AV1 and audio is still the container's or the first fr
 
 - Random test samples parsed as an SPS and raised the profile, which changed how a title's parts were paired. An SPS now counts only with a defined profile and level.
 - A stream that begins late needs a remux, which has limits of its own. So the scan continues, and its result is served if the remux refuses the file.
+
+## Cost
+
+Before and after, alternately, on 6 cores of a heavily loaded machine, so only CPU times are reliable. `BenchmarkRemuxFile` has the media code alone. The uploads compare 6c644661 with a build that also has other changes.
+
+| File | Benchmark, CPU s/GB | Upload, gateway CPU s/GB | Upload, MB/s |
+| --- | --- | --- | --- |
+| MP4, 4 Mbit/s | 1.06-1.27 to 1.21-1.31 | 3.69-3.81 to 3.40-3.95 | 480, 281, 253 to 451, 245, 202 |
+| MP4, 0.5 Mbit/s | 1.70-1.88 to 2.04-2.50 | 4.37-5.68 to 4.71-5.15 | 204, 154, 192 to 175, 170, 153 |
+| MPEG-TS, 4 Mbit/s | 0.74-0.79 to 0.73-0.75 | 3.49-3.63 to 3.38-3.73 | 215, 243, 273 to 256, 245, 334 |
+
+MP4 costs about 0.15 to 0.3 s/GB more, which is 4 to 7% of the gateway's CPU time for an upload. 56 ordinary files got the same objects and playlists as before, and none of 300 damaged or joined transport streams is newly refused.
