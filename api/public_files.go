@@ -39,8 +39,6 @@ type PublicFiles struct {
 	// HidesAreListed means that no upload can publish a file that was hidden in Version. It is false
 	// if v0.7.0, or a cluster in its upgrade, may have recorded a hide in the patterns alone.
 	HidesAreListed bool `json:"hides_are_listed,omitempty"`
-	// HasPredecessor is unused.
-	HasPredecessor bool `json:"-"`
 	// HiddenPatterns is the video's list of hidden files, which applies to every version and to later uploads.
 	HiddenPatterns []string `json:"hidden_patterns,omitempty"`
 }

@@ -66,14 +66,20 @@ func (s *packageSelection) printPackage(files *api.PublicFiles) error {
 }
 
 type filesListCommand struct {
-	Public    bool             `help:"List the public files instead."`
-	Selection packageSelection `embed:""`
+	Public         bool             `xor:"kind" help:"List the public files instead."`
+	HiddenPatterns bool             `xor:"kind" help:"List instead the patterns that are hidden in every version and in later uploads."`
+	Selection      packageSelection `embed:""`
 }
 
 func (c *filesListCommand) Run(ctx context.Context, connection *client.Client) error {
 	return c.Selection.printFiles(ctx, connection, "listed", func(ctx context.Context, id string) (*api.PublicFiles, error) {
 		files, err := connection.GetPublicFiles(ctx, id)
-		if err == nil {
+		if err == nil && c.HiddenPatterns {
+			files.Unreferenced = nil
+			for _, pattern := range files.HiddenPatterns {
+				files.Unreferenced = append(files.Unreferenced, api.UnreferencedFile{Path: pattern, Denied: true})
+			}
+		} else if err == nil {
 			files.Unreferenced = slices.DeleteFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Public != c.Public })
 		}
 		return files, err

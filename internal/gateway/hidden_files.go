@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -66,7 +67,7 @@ type fileEditor struct {
 // hideCheckedPatterns refuses patterns unless each matches a file of a version or was hidden before. It cannot if a version is unreadable.
 func (e *fileEditor) hideCheckedPatterns(ctx context.Context, patterns []string) (api.HiddenFiles, error) {
 	result := api.HiddenFiles{Hidden: []api.UnreferencedFile{}, StoredVersionsOnly: !e.CanExtendDenyList}
-	matcher := video.NewPatternMatcher(patterns)
+	matcher, startedAt := video.NewPatternMatcher(patterns), time.Now()
 	isUnmatched, isListed, isUnreadable := map[string]bool{}, map[string]bool{}, false
 	for _, pattern := range patterns {
 		if !e.DenyList.HasVerifiedEntry(pattern) {
@@ -78,16 +79,24 @@ func (e *fileEditor) hideCheckedPatterns(ctx context.Context, patterns []string)
 		if len(version.Patterns) == 0 && len(isUnmatched) == 0 {
 			continue
 		}
-		files, err := e.listFiles(ctx, version, &e.DenyList)
-		if err != nil {
+		files, err := e.readVersionFiles(ctx, version)
+		served, parseErr := video.ParseServedFiles(version.Patterns, &e.DenyList)
+		if err != nil || parseErr != nil {
 			isUnreadable, result.Unlisted = true, result.Unlisted || len(version.Patterns) > 0
 			continue
 		}
-		for _, file := range files.listAll() {
+		for fileIndex, file := range files.listAll() {
+			isMatched := false
 			for patternIndex := range matcher.FindEntries(file.Path) {
-				if delete(isUnmatched, patterns[patternIndex]); file.Public && !isListed[file.Path] {
-					result.Hidden, isListed[file.Path] = append(result.Hidden, api.UnreferencedFile{Path: file.Path, Size: file.Size}), true
-				}
+				delete(isUnmatched, patterns[patternIndex])
+				isMatched = true
+			}
+			if !isMatched || isListed[file.Path] {
+				continue
+			} else if time.Since(startedAt) > 2*optionalListingTimeout { // Thousands of stored wildcards must not delay a takedown.
+				result.Unlisted = true
+			} else if fileIndex < len(files.unreferenced) && served.Contains(file.Path) || served.HasLiteral(file.Path) {
+				result.Hidden, isListed[file.Path] = append(result.Hidden, api.UnreferencedFile{Path: file.Path, Size: file.Size}), true
 			}
 		}
 	}

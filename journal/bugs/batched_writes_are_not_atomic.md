@@ -17,3 +17,9 @@ A hide during a rebuild commits with its receipt. A purge of several batches wri
 
 `TestInterruptedEditBeyondOneTransactionIsAtomic` is an expected failure. etcd limits a transaction to 1.5 MiB, so a larger atomic edit needs staged patterns that every reader resolves, which was not built.
 Sending every edit as one transaction was tried: etcd answered `request is too large`, so such a hide could never succeed. Refusing it beforehand would block the takedown too.
+
+## The deny list
+
+**Fix.** A hide writes only [one list for each ID](../deny-list.md). An edit that must change several versions is one transaction, or gets 409: a publish of a hidden file, and a hide during the upgrade from v0.7.0.
+
+**Test.** `TestHideOfManyVersionsWritesOneMarker`, `TestEditBeyondOneTransactionHasNoEffect`.

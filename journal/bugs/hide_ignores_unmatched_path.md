@@ -1,7 +1,5 @@
 # hide_ignores_unmatched_path
 
-Open. In a video that has had several versions, a wrong path that resembles no public file of the current version causes only a warning.
-
 **Found by** a model-run check of the clients.
 
 **Symptom.** `files hide --from` listed `café.jpg` in composed form, and the stored name was decomposed. The command succeeded, and the file stayed public.
@@ -22,3 +20,9 @@ Other patterns may still match nothing, because scripts apply one pattern to vid
 Failing whenever the current version still has a public file was built too. It failed the repeated hide of a purged version's `cover.jpg`, which v0.6.0 accepts.
 No fix is possible for versions that are already purged: the cluster has no record of their paths. For later ones it would have to keep every path of every version, which was not built.
 With a gateway of v0.6.0, which lacks `has_predecessor`, that repeated hide fails.
+
+## The deny list
+
+**Fix.** With [one list for each ID](../deny-list.md), a repeated hide matches its entry, so the gateway can refuse every other pattern that matches no file of a stored version. The heuristics above are gone. "No fix is possible" assumed that all paths must be remembered; only the hidden ones must.
+
+**Test.** `TestHides/UnmatchedPath`, `TestHideOfUnmatchedPatternChangesNothing`.

@@ -11,3 +11,9 @@
 **Test.** `TestImportKeepsTheHideOfAFileThatWasRemovedAndRestored` is the expected failure.
 
 **Wrong guess.** Such a hide keeps the current version's revision, but a new revision would stop only an import that is under way.
+
+## The deny list
+
+**Fix.** No upload changes the [one list for each ID](../deny-list.md). A hide of v0.7.0 whose file the current version lacks is not on it, and must be repeated.
+
+**Test.** `TestHides/RestoredFile` replaces the expected failure.

@@ -12,3 +12,9 @@ A new list also withdrew files that it named from the retained version, so they 
 **Test.** `TestTakedownsOfFewFilesStayExactWithManyExclusions`.
 
 **Cost.** Up to a million matches for each version. Above the limit, as for an unreadable version, a new list can still withdraw too much (expected failure `TestListOfManyFilesStaysExactWithManyExclusions`), and `files hide` [detects no misspelling](unlisted_hide_misses_other_normalization.md).
+
+## The deny list
+
+**Fix.** Hides go to [one list for each ID](../deny-list.md) and add no exclusions. Stored ones are matched in full, after a comparison of each wildcard's literal prefix and suffix. A hide matches only its own files against them, and only to report them.
+
+**Test.** `TestTakedownsStayExactWithManyStoredExclusions`.

@@ -11,3 +11,9 @@
 **Test.** `TestHideAcceptsPathOfAnotherVersion/unlisted`.
 
 **Cost.** Such a name takes a second request and a second exclusion. Other misspellings cannot be detected without a listing.
+
+## The deny list
+
+**Fix.** The [one list for each ID](../deny-list.md) compares patterns and paths in NFC, so the command sends one form. An entry that could not be compared with the files is marked, and a repetition of the hide fails if it matches nothing.
+
+**Test.** `TestDenyListSurvivesRebuilds`, `TestRepeatedHideChecksThePatternsOfAHideDuringARebuild`.

@@ -47,9 +47,11 @@ func (f *fixture) testHideOfUnmatchedPathFails(t *testing.T) {
 func (f *fixture) testHideOutlastsUploadsAndDeletes(t *testing.T) {
 	f.putEncryptedPackage(t, "outlasting?public=*", "a.jpg", "b.jpg")
 	f.requireSuccess(t, "files", "hide", "outlasting", "--pattern=a.jpg")
+	require.Equal(t, "outlasting\ta.jpg\t0\n", f.requireSuccess(t, "files", "list", "--hidden-patterns", "outlasting"))
 	require.NoError(t, f.client.DeleteVideo(t.Context(), "outlasting"))
-	f.putEncryptedPackage(t, "outlasting?public=*", "a.jpg", "b.jpg")
+	record := f.putEncryptedPackage(t, "outlasting?public=*", "a.jpg", "b.jpg")
 	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "outlasting"))
+	require.Contains(t, record.Warnings, `1 files, such as "a.jpg", are selected as public, but were hidden in this video before, so they stay hidden until they are published`)
 	require.Equal(t, http.StatusNotFound, f.callAPI(t, http.MethodGet, "/v1/videos/outlasting/link?type=file&file=a.jpg", "").status)
 
 	f.putEncryptedPackage(t, "outlasting", "a.jpg", "b.jpg", "c.jpg")

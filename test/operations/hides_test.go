@@ -36,6 +36,7 @@ func TestHides(t *testing.T) {
 	t.Run("ChangedSource", f.testImportOfChangedSourceKeepsHide)
 	t.Run("UnmatchedPath", f.testHideOfUnmatchedPathFails)
 	t.Run("LaterUpload", f.testHideOutlastsUploadsAndDeletes)
+	t.Run("UploadWarning", f.testUploadWarnsOnlyOfUnpublishedFiles)
 	t.Run("RestoredFile", f.testImportKeepsHideOfRestoredFile)
 	t.Run("LongListing", f.testLongListingCanBeSaved)
 	t.Run("UnreadableVersion", f.testHideInUnreadableVersion) // It restarts storage nodes.

@@ -83,3 +83,22 @@ func TestDenyListSurvivesRebuilds(t *testing.T) {
 		})
 	}
 }
+
+func TestDenyListIsRepublished(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		f.editDenyList(func(list *video.DenyList) error { return list.Hide([]string{"poster.jpg"}, false) })
+		hasList := func(marker video.Marker) bool { return marker.DenyList != nil }
+		moved, err := f.catalog.ListPatternMarkers(f.Context(), record.Reference())
+		require.NoError(f, err)
+		require.True(f, slices.ContainsFunc(moved, hasList), "the markers of a move")
+		f.deleteVideo("pilot")
+		var renewed []video.Marker
+		require.NoError(f, f.catalog.ScanWitnessMarkers(f.Context(), f.catalog.GetShardIndex("pilot"), func(string) bool { return true }, func(_ string, markers []video.Marker) {
+			renewed = append(renewed, markers...)
+		}))
+		require.True(f, slices.ContainsFunc(renewed, hasList), "the markers of the witnesses")
+	})
+}

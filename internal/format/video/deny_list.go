@@ -172,31 +172,28 @@ func normalizePatterns(patterns []string) []string {
 	return slices.Compact(normalized)
 }
 
-// AddNormalForms returns patterns in both Unicode normalization forms too, for a matcher that compares bytes.
+// AddNormalForms returns patterns in both Unicode normalization forms too, with repetitions, for ExcludePatterns.
 // It does not decompose a character class: in NFD, [ä] also selects a.
 func AddNormalForms(patterns []string) []string {
-	result := slices.Clone(patterns)
+	var result []string
 	for _, pattern := range patterns {
 		if result = append(result, norm.NFC.String(pattern)); !strings.Contains(escapePattern.ReplaceAllString(pattern, ""), "[") {
 			result = append(result, norm.NFD.String(pattern))
 		}
 	}
-	slices.Sort(result)
-	return slices.DeleteFunc(slices.Compact(result), func(pattern string) bool { return len(pattern) > maxPatternLength })
+	return append(slices.DeleteFunc(result, func(pattern string) bool { return len(pattern) > maxPatternLength }), patterns...)
 }
 
 // DenyMatcher matches paths, in any Unicode normalization form, against the entries of a DenyList. Nil matches none.
 type DenyMatcher struct {
 	literals   map[string][]int // indexes of entries
-	wildcards  []indexedPattern
+	wildcards  []indexedWildcard
 	exceptions map[int]*PublicFiles
 }
 
-type indexedPattern struct {
-	pattern string
-	index   int
-	// prefix is the text before the first special character. path.Match is slow to reject a name.
-	prefix string
+type indexedWildcard struct {
+	wildcard
+	index int
 }
 
 // NewMatcher returns nil for an empty list.
@@ -207,7 +204,7 @@ func (l *DenyList) NewMatcher() *DenyMatcher {
 	matcher := &DenyMatcher{literals: map[string][]int{}, exceptions: map[int]*PublicFiles{}}
 	for index, entry := range l.Entries {
 		if hasWildcard(entry.Pattern) {
-			matcher.wildcards = append(matcher.wildcards, indexedPattern{entry.Pattern, index, entry.Pattern[:strings.IndexAny(entry.Pattern, `*?[\`)]})
+			matcher.wildcards = append(matcher.wildcards, indexedWildcard{newWildcard(entry.Pattern), index})
 		} else {
 			name := unescapePattern(entry.Pattern)
 			matcher.literals[name] = append(matcher.literals[name], index)
@@ -234,7 +231,7 @@ func (m *DenyMatcher) FindEntries(filePath string) iter.Seq[int] {
 		if m == nil {
 			return
 		}
-		forms := slices.Compact([]string{norm.NFC.String(filePath), filePath})
+		forms := listPathForms(filePath)
 		yieldEntry := func(index int) bool {
 			exceptions := m.exceptions[index]
 			return exceptions != nil && slices.ContainsFunc(forms, exceptions.Contains) || yield(index)
@@ -247,13 +244,18 @@ func (m *DenyMatcher) FindEntries(filePath string) iter.Seq[int] {
 					}
 				}
 				for _, wildcard := range m.wildcards {
-					if strings.HasPrefix(name, wildcard.prefix) && matchesWildcard(wildcard.pattern, name) && !yieldEntry(wildcard.index) {
+					if wildcard.matches(name) && !yieldEntry(wildcard.index) {
 						return
 					}
 				}
 			}
 		}
 	}
+}
+
+// listPathForms returns the forms of filePath that a hide is compared with.
+func listPathForms(filePath string) []string {
+	return slices.Compact([]string{norm.NFC.String(filePath), filePath})
 }
 
 // Hides reports whether an entry hides filePath.

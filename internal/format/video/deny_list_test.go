@@ -2,6 +2,8 @@ package video
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +49,26 @@ func TestFullDenyListAcceptsAPatternThatCoversItsEntries(t *testing.T) {
 		require.NoError(t, list.Hide([]string{"poster*", "s"}, false))
 		require.Equal(t, []DenyEntry{{Pattern: "poster*"}, {Pattern: "s"}}, list.Entries)
 	}
+}
+
+func TestWildcardAgreesWithPathMatch(t *testing.T) {
+	random, tokens := rand.New(rand.NewPCG(1, 2)), []string{"a", "]", "*", "?", "[a]", `[\]]`, "[^a]", `\*`, `\\`, `\a`, "/"}
+	joinRandom := func(items []string) (text string) {
+		for range 1 + random.IntN(4) {
+			text += items[random.IntN(len(items))]
+		}
+		return text
+	}
+	for range 200_000 {
+		if pattern, name := joinRandom(tokens), joinRandom([]string{"a", "]", "*", `\`, "/"}); hasWildcard(pattern) {
+			expected, _ := path.Match(pattern, name)
+			require.Equal(t, expected, new(newWildcard(pattern)).matches(name), "pattern %q, name %q", pattern, name)
+		}
+	}
+}
+
+func TestExclusionMatchesADecomposedName(t *testing.T) {
+	public, err := ParseStoredPublicFiles(ExcludePatterns([]string{"*"}, AddNormalForms([]string{"caf?.jpg"})))
+	require.NoError(t, err)
+	require.False(t, public.Contains("cafe\u0301.jpg"))
 }

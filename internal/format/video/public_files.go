@@ -32,7 +32,7 @@ var (
 // them. A pattern has the syntax of path.Match, and selects a file or everything below a directory.
 type PublicFiles struct {
 	literals  map[string]bool
-	wildcards []string
+	wildcards []wildcard
 	digests   string       // see BuildDigestPatterns
 	excluded  *PublicFiles // nil without exclusions
 	denied    *DenyMatcher
@@ -99,7 +99,7 @@ func newPatternSet(patterns []string) *PublicFiles {
 	files := &PublicFiles{literals: map[string]bool{}}
 	for _, pattern := range patterns {
 		if pattern = strings.TrimSuffix(pattern, "/"); hasWildcard(pattern) {
-			files.wildcards = append(files.wildcards, pattern)
+			files.wildcards = append(files.wildcards, newWildcard(pattern))
 		} else {
 			files.literals[unescapePattern(pattern)] = true
 		}
@@ -163,12 +163,6 @@ func ExcludePatterns(stored, hidden []string) []string {
 	return slices.Concat(included, []string{exclusionSeparator}, excluded)
 }
 
-// CountWildcardExclusions returns the number of exclusions in stored patterns that have wildcards.
-func CountWildcardExclusions(stored []string) int {
-	_, excluded := splitExclusions(stored)
-	return countWildcards(excluded)
-}
-
 func countWildcards(patterns []string) (count int) {
 	for _, pattern := range patterns {
 		if hasWildcard(pattern) {
@@ -211,7 +205,7 @@ func RestrictPatterns(stored []string, allowed *PublicFiles) []string {
 
 // coversPattern reports whether f certainly contains every file of pattern.
 func (f *PublicFiles) coversPattern(pattern string) bool {
-	if slices.Contains(f.wildcards, pattern) || slices.Contains(f.wildcards, "*") {
+	if slices.ContainsFunc(f.wildcards, func(other wildcard) bool { return other.pattern == pattern || other.pattern == "*" }) {
 		return true
 	}
 	for pattern = leadingClassPattern.ReplaceAllString(pattern, "$1"); hasWildcard(pattern); {
@@ -254,20 +248,30 @@ func (f *PublicFiles) CountPatterns() int {
 
 // Contains reports whether a pattern selects filePath, which is relative to the root of the package.
 func (f *PublicFiles) Contains(filePath string) bool {
-	if f.excluded != nil && f.excluded.Contains(filePath) || f.denied.Hides(filePath) {
+	if f.excluded != nil && slices.ContainsFunc(listPathForms(filePath), f.excluded.Contains) || f.denied.Hides(filePath) {
 		return false
 	} else if f.hasDigest(filePath) {
 		return true
 	}
 	for ; filePath != "." && filePath != "/"; filePath = path.Dir(filePath) {
-		if f.literals[filePath] || slices.ContainsFunc(f.wildcards, func(pattern string) bool { return matchesWildcard(pattern, filePath) }) {
+		if f.literals[filePath] || slices.ContainsFunc(f.wildcards, func(other wildcard) bool { return other.matches(filePath) }) {
 			return true
 		}
 	}
 	return false
 }
 
-func matchesWildcard(pattern, name string) bool {
-	isMatch, _ := path.Match(pattern, name) // ParsePublicFiles has checked the syntax.
+// wildcard is a valid pattern with its literal prefix and suffix, which reject most names faster than path.Match.
+type wildcard struct{ pattern, prefix, suffix string }
+
+func newWildcard(pattern string) wildcard {
+	return wildcard{pattern, pattern[:strings.IndexAny(pattern, `*?[\`)], pattern[strings.LastIndexAny(pattern, `*?]\`)+1:]}
+}
+
+func (w *wildcard) matches(name string) bool {
+	if !strings.HasPrefix(name, w.prefix) || !strings.HasSuffix(name, w.suffix) {
+		return false
+	}
+	isMatch, _ := path.Match(w.pattern, name)
 	return isMatch
 }

@@ -66,7 +66,7 @@ func TestExcludedPatternsAreNotPublic(t *testing.T) {
 	for index := range MaxWildcardPatternCount {
 		stored = ExcludePatterns(stored, []string{fmt.Sprint(index, "*")})
 	}
-	require.Equal(t, MaxWildcardPatternCount+1, CountWildcardExclusions(stored))
+	require.Equal(t, MaxWildcardPatternCount+1, countWildcards(stored[slices.Index(stored, exclusionSeparator):]))
 	var longPatterns []string
 	for index := range maxPublicPatternBytes / maxPatternLength {
 		longPatterns = append(longPatterns, fmt.Sprintf("%0*d", maxPatternLength, index))

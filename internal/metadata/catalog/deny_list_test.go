@@ -36,9 +36,7 @@ func TestHideOfManyVersionsWritesOneMarker(t *testing.T) {
 	records := commitPublicVersions(t, client, 50, "*")
 	var markers []video.Marker
 	client.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
-		if batch.Homes != nil {
-			markers = append(markers, batch.Markers...)
-		}
+		markers = append(markers, batch.Markers...)
 		return nil
 	})
 	require.NoError(t, client.EditFiles(t.Context(), "pilot", video.Precondition{}, func(_ context.Context, edit *catalog.FileEdit) error {

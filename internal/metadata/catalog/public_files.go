@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -159,19 +158,5 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 	return c.EditPublicPatterns(ctx, id, precondition, func(_ context.Context, versions []VersionPatterns) error {
 		versions[0].Patterns = patterns
 		return nil
-	})
-}
-
-// SwapPublicPatterns replaces the patterns of a current or retained version, if they equal expected.
-// Call it within RunRepeatableWrite.
-func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, expected, patterns []string) error {
-	var stored storedPatterns
-	return c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (_ *change, err error) {
-		if stored, err = c.getShard(record.ID).readPatterns(ctx, record.Reference()); err != nil || !slices.Equal(stored.patterns, expected) {
-			return nil, err
-		}
-		next := c.replacePatterns(&stored, record, patterns, c.needsNotices(), version.isUnchanged())
-		next.markers = stored.newMarkerBatch(&version.Record)
-		return next, nil
 	})
 }

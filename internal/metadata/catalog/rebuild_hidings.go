@@ -38,7 +38,8 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 			return err
 		}
 		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(ctx context.Context) (*change, error) {
-			return &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}}, c.checkHidingFits(ctx, id, patterns)
+			next := &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}, markers: newHidingBatch(id, hiding)}
+			return next, c.checkHidingFits(ctx, id, patterns)
 		})
 		if err != nil {
 			return err
