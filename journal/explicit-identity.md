@@ -37,6 +37,8 @@ The earlier record, `initialized-NAME`, was evidence of a loss, so whatever lack
 A copy of the credentials from before the installation still has the permits. The restore procedure therefore passes `--restore`. A lost catalog opens only if the operator repeats the whole installation: unused credentials, `catalog init` without that flag on a majority
 and with it on none that answers, and 12 formatted disks. An expiry of the permit was rejected, because it would only shorten that period, and depend on a clock.
 
+A model-run check found that the loss of shard 0 alone still opened: another shard was in use, so blank nodes could register. Shard 0 without any node ID now counts as lost (`TestLostFirstShardStaysClosedBesideTwelveBlankNodes`).
+
 A storage node without an ID now waits while the catalog is closed. Before, it could take another node's ID and make `restore` fail. `two_names_share_node_id.py` relied on that, so its replacement runs `catalog create` first.
 
 ## External etcd

@@ -13,7 +13,7 @@ type serverCommands struct {
 	Plan          planCommand            `cmd:"" group:"Operations" help:"Predict the capacity and stall bounds of a scenario's fleet and load, without a cluster."`
 	Bench         benchCommand           `cmd:"" group:"Operations" help:"Measure playback under load, or search for the capacity."`
 	Metadata      metadataCommand        `cmd:"" group:"Nodes" help:"Run a metadata member."`
-	Storage       storageCommand         `cmd:"" group:"Nodes" help:"Run a storage node."`
+	Storage       storageCommand         `cmd:"" group:"Nodes" help:"Run a storage node on the disks that storage format has prepared."`
 	StorageFormat storageFormatCommand   `cmd:"" name:"storage format" group:"Nodes" help:"Prepare a disk for a storage node."`
 	Gateway       gatewayCommand         `cmd:"" group:"Nodes" help:"Run a gateway."`
 	Controller    controllerCommand      `cmd:"" group:"Nodes" help:"Run a controller; one of them is elected leader."`

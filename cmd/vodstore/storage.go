@@ -34,7 +34,7 @@ func (c *storageCommand) Run(ctx context.Context) error {
 }
 
 type storageFormatCommand struct {
-	Directories []string `arg:"" name:"dir" help:"The --data-dir of a new disk, which must be mounted. It is created if necessary."`
+	Directories []string `arg:"" name:"dir" help:"The --data-dir of a new disk, which must be mounted. It is created if necessary, and must belong to the user who runs the node."`
 }
 
 func (c *storageFormatCommand) Run() error {

@@ -27,7 +27,7 @@ func (g *gateway) checkCatalog(ctx context.Context) error {
 		return err
 	}
 	switch err := g.catalog.CheckComplete(ctx); {
-	case errors.Is(err, catalog.ErrCatalogReplaced):
+	case errors.Is(err, catalog.ErrCatalogReplaced), errors.Is(err, catalog.ErrShardLost):
 		return err
 	case len(g.registry.Load().storageNames) == 0:
 		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")

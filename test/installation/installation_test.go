@@ -96,9 +96,12 @@ func (i *installation) startNodes() {
 
 // replaceMember starts the member on an empty directory, and returns the output of catalog init.
 func (i *installation) replaceMember(flags ...string) string {
-	directory := i.GetProcess(memberName).DataDirectory
-	require.NoError(i.t, os.RemoveAll(directory))
-	output := i.RequireCatalogCommand(i.t, "init", append(flags, "--name", memberName, "--data-dir", directory)...)
+	require.NoError(i.t, os.RemoveAll(i.GetProcess(memberName).DataDirectory))
+	return i.initializeMember(flags...)
+}
+
+func (i *installation) initializeMember(flags ...string) string {
+	output := i.RequireCatalogCommand(i.t, "init", append(flags, "--name", memberName, "--data-dir", i.GetProcess(memberName).DataDirectory)...)
 	i.start(cluster.RoleMetadata)
 	i.waitUntil(func(t *assert.CollectT) {
 		output, err := i.RunCatalogCommand(i.t, "status")
@@ -172,7 +175,7 @@ func (i *installation) requireVideos(expectedIDs ...string) {
 }
 
 // requireClosedCatalog starts all nodes on new disks.
-func (i *installation) requireClosedCatalog() {
+func (i *installation) requireClosedCatalog(expectedMessage string) {
 	i.t.Helper()
 	i.replaceDisks()
 	for _, name := range i.ListNames(cluster.RoleStorage) {
@@ -180,18 +183,18 @@ func (i *installation) requireClosedCatalog() {
 	}
 	i.startNodes()
 	for _, name := range i.ListNames(cluster.RoleStorage) {
-		i.waitForLog(name, "the catalog is empty and closed")
+		i.waitForLog(name, expectedMessage)
 	}
 	i.waitUntil(func(t *assert.CollectT) {
 		health, err := i.newClient().GetHealth(i.t.Context())
 		require.NoError(t, err)
 		require.Equal(t, api.HealthCritical, health.Level)
-		require.Contains(t, fmt.Sprint(health), "vodstore catalog restore")
+		require.Contains(t, fmt.Sprint(health), expectedMessage)
 	})
 	_, lookupErr := i.newClient().GetVideo(i.t.Context(), "pilot")
 	for _, err := range []error{lookupErr, i.newClient().DeleteVideo(i.t.Context(), "pilot")} {
 		require.True(i.t, client.HasStatus(err, http.StatusServiceUnavailable), "%v", err)
-		require.ErrorContains(i.t, err, "vodstore catalog restore")
+		require.ErrorContains(i.t, err, expectedMessage)
 	}
 }
 
@@ -240,7 +243,7 @@ func TestLostCatalogStaysClosedBesideTwelveBlankNodes(t *testing.T) {
 				require.NoError(t, os.Remove(filepath.Join(i.CredentialsDirectory, "new-catalog-"+memberName)))
 				require.Contains(t, i.replaceMember(), "stays closed")
 			}
-			i.requireClosedCatalog()
+			i.requireClosedCatalog("the catalog is empty and closed: run vodstore catalog restore")
 
 			i.RequireCatalogCommand(t, "create")
 			i.uploadVideo("sequel")
@@ -250,4 +253,17 @@ func TestLostCatalogStaysClosedBesideTwelveBlankNodes(t *testing.T) {
 			require.Contains(t, output, "created already")
 		})
 	}
+}
+
+func TestLostFirstShardStaysClosedBesideTwelveBlankNodes(t *testing.T) {
+	i := createInstallation(t)
+	i.replaceMember()
+	i.replaceDisks()
+	i.startNodes()
+	i.uploadVideo("pilot")
+	i.requireVideos("pilot")
+	i.killAll()
+	require.NoError(t, os.RemoveAll(filepath.Join(i.GetProcess(memberName).DataDirectory, "shard-000")))
+	i.initializeMember("--restore")
+	i.requireClosedCatalog("a catalog shard has lost its keys: run vodstore catalog rebuild")
 }

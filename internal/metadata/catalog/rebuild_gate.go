@@ -25,7 +25,7 @@ var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty", ErrUnavailable)
 // ErrCatalogReplaced is the ErrTooFewNodes of a catalog that may replace a lost one, so that further storage nodes do not open it.
 var ErrCatalogReplaced = fmt.Errorf("%w and closed: run vodstore catalog restore or rebuild, or vodstore catalog create if the cluster has never had a video", ErrTooFewNodes)
 
-// ErrShardLost means that a shard which has answered before is empty, although shard 0 is not.
+// ErrShardLost means that a shard which has been in use is empty, although another is not.
 var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", ErrUnavailable)
 
 // shardCountKey marks a shard that has been opened. One without it may be the empty replacement of a lost one: see confirmShard.

@@ -13,42 +13,48 @@ import (
 
 const statusRetryDelay = 100 * time.Millisecond
 
-// isUsed reports whether a catalog has been created, or a restore or rebuild has begun.
-func (c *Catalog) isUsed(ctx context.Context) (bool, error) {
+// findUsedShard returns the first shard that has been opened, or in which a restore or rebuild has begun, or nil.
+func (c *Catalog) findUsedShard(ctx context.Context) (*shard, error) {
 	for _, shard := range c.shards {
 		results, err := shard.read(ctx, clientv3.OpGet(shardCountKey), clientv3.OpGet(rebuildKey), clientv3.OpGet(reconcileKey))
 		if err != nil || len(results[0])+len(results[1])+len(results[2]) > 0 {
-			return err == nil, err
+			return shard, err
 		}
 		if records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil || len(records.Kvs) > 0 {
-			return err == nil, err
+			return shard, err
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // Create opens an empty catalog as that of a new cluster.
 func (c *Catalog) Create(ctx context.Context) error {
-	if isUsed, err := c.isUsed(ctx); err != nil {
-		return err
-	} else if isUsed {
-		return errors.New("the catalog has been created already, or its restore or rebuild has begun: expected an empty one")
+	used, err := c.findUsedShard(ctx)
+	if err == nil && used != nil {
+		return fmt.Errorf("the catalog has been created already, or its restore or rebuild has begun: shard %d is in use, expected an empty one", used.index)
 	}
-	// If this is interrupted, confirmShard opens the remaining shards.
-	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-		return shard.update(ctx, func(context.Context) (*change, error) {
-			return &change{operations: []clientv3.Op{shard.markOpened()}}, nil
+	// If this is interrupted after shard 0, confirmShard opens the others.
+	for index := 0; index < len(c.shards) && err == nil; index++ {
+		err = c.shards[index].update(ctx, func(context.Context) (*change, error) {
+			return &change{operations: []clientv3.Op{c.shards[index].markOpened()}}, nil
 		})
-	})
+	}
+	return err
 }
 
-// CheckNotReplaced returns ErrCatalogReplaced for an empty catalog, unless its members were initialized for a new cluster.
+// CheckNotReplaced returns ErrCatalogReplaced for an empty catalog, unless its members were initialized for a new cluster,
+// and ErrShardLost if only shard 0, which has the storage nodes, is empty.
 func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 	if c.memberClient == nil {
 		return nil
 	}
-	if isUsed, err := c.isUsed(ctx); err != nil || isUsed {
+	if used, err := c.findUsedShard(ctx); err != nil || used == c.shards[0] {
 		return err
+	} else if used != nil { // Shard 0 may never have been read, but it then has the storage nodes.
+		if counter, err := c.readNodeCounter(ctx); err != nil || counter.getLastID() > 0 {
+			return err
+		}
+		return fmt.Errorf("%w (shard 0 is empty, but shard %d is not)", ErrShardLost, used.index)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
