@@ -136,9 +136,6 @@ func TestPurgeTimerStartsAfterTheMarkersOfAFailedDelete(t *testing.T) {
 		require.ErrorIs(f, f.store.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
 		require.NoError(f, f.store.DeleteVideo(f.Context(), "other"))
 		events := f.runHook(time.Minute)
-		if len(events) == 2 {
-			f.Skip("known issue late_commit_posts_purge_event_early: the event precedes the markers of the delete")
-		}
 		require.Len(f, events, 1)
 		require.Equal(f, "other", events[0].VideoID)
 
