@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -20,10 +21,18 @@ type nodeCondition struct {
 	unavailableDiskCount, lostDiskCount int
 }
 
-// getConditions returns the conditions of the nodes that are down or lack a disk.
-func getConditions(view *health.View) map[video.NodeID]nodeCondition {
+// getConditions returns the conditions of the nodes that are down or lack a disk, or have left the registry in this term without a drain.
+func (r *Repairer) getConditions(view *health.View) map[video.NodeID]nodeCondition {
+	r.undrainedMutex.Lock()
+	defer r.undrainedMutex.Unlock()
 	conditions := map[video.NodeID]nodeCondition{}
+	for id, isUndrained := range r.isUndrained {
+		if isUndrained && view.Get(id).Name == "" {
+			conditions[id] = nodeCondition{level: health.Lost}
+		}
+	}
 	for _, server := range view.Registered {
+		r.isUndrained[server.ID] = server.Mode != cluster.ModeDrained
 		if diskCount, lostCount := view.CountUnavailableDisks(server); diskCount > 0 || !server.IsAvailable() {
 			conditions[server.ID] = nodeCondition{server.Level, server.IsLeaving(), server.IsInMaintenance(view.GetClusterTime()), view.IsSettling, diskCount, lostCount}
 		}
@@ -37,7 +46,7 @@ func (r *Repairer) scanChangedNodes(ctx context.Context) {
 	var previous map[video.NodeID]nodeCondition
 	wait.Repeat(ctx, loop.CheckInterval, func() {
 		view := r.config.Fleet.GetView()
-		current := getConditions(view)
+		current := r.getConditions(view)
 		if maps.Equal(current, previous) {
 			return
 		}
@@ -60,7 +69,7 @@ func (r *Repairer) scanImpairedNodes(ctx context.Context) {
 	var previous map[video.NodeID]nodeCondition
 	wait.Repeat(ctx, loop.CheckInterval, func() {
 		view := r.config.Fleet.GetView()
-		current := getConditions(view)
+		current := r.getConditions(view)
 		isDue := pacer.IsRepeatDue(r.GetProgress()) || !maps.Equal(current, previous) && pacer.HasWaited(loop.UrgentFactor)
 		if !isDue || !r.isScanRequested.Swap(false) && !r.areCountsStale(view) {
 			return

@@ -50,6 +50,9 @@ type Repairer struct {
 	isScanRequested  atomic.Bool
 	// countedConditions is the result of getConditions under which missingFragments was last complete.
 	countedConditions atomic.Value
+	// isUndrained has each node that was registered in this term.
+	isUndrained    map[video.NodeID]bool
+	undrainedMutex sync.Mutex
 	// unregisteredNodes is the set of video.NodeID that records name and the registry lacks.
 	unregisteredNodes sync.Map
 	// The copies of the tasks that the queue could not hold in the last scans.
@@ -58,7 +61,7 @@ type Repairer struct {
 
 // New returns a Repairer that does nothing until Run.
 func New(config Config) *Repairer {
-	return &Repairer{config: config, queue: newTaskQueue(maxQueuedTasks), missingFragments: newVersionCounts(), zoneExcess: newVersionCounts()}
+	return &Repairer{config: config, isUndrained: map[video.NodeID]bool{}, queue: newTaskQueue(maxQueuedTasks), missingFragments: newVersionCounts(), zoneExcess: newVersionCounts()}
 }
 
 // Run returns when ctx and all tasks have ended.

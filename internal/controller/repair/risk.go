@@ -41,7 +41,7 @@ func (r *Repairer) areCountsUnknown(view *health.View) bool {
 // areCountsStale reports whether a node or a disk has left or returned since the last complete count.
 func (r *Repairer) areCountsStale(view *health.View) bool {
 	counted, _ := r.countedConditions.Load().(map[video.NodeID]nodeCondition)
-	return !maps.EqualFunc(counted, getConditions(view), func(a, b nodeCondition) bool {
+	return !maps.EqualFunc(counted, r.getConditions(view), func(a, b nodeCondition) bool {
 		return (a.level >= health.Unknown) == (b.level >= health.Unknown) && a.unavailableDiskCount == b.unavailableDiskCount
 	})
 }

@@ -53,9 +53,11 @@ func (r *Repairer) assignTargets(version *versionState, planned []plannedReplace
 			chosen = append(chosen, optimizer.Candidate{Node: home.Node, Zone: view.Get(home.Node).Zone})
 		}
 	}
-	// Replacements that cannot be made in place choose first, since spare nodes may be scarce.
+	// Replacements that cannot be made in place choose first, since spare nodes may be scarce, and among them repairs.
 	getRank := func(next plannedReplacement) int {
 		if view.Get(placement.Homes[next.fragment].Node).CanStore(placement.FragmentBytes) {
+			return 2
+		} else if next.purpose != mover.PurposeRepair {
 			return 1
 		}
 		return 0
