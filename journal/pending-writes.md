@@ -45,3 +45,6 @@ Expiry would have caused such writes during every storage outage, so the control
 - A first upload whose homes miss their quorum sends its markers to the witnesses too. Its old code repeated the video's state, which publishes pending writes, and would have recursed.
 - The expiry first waited for nodes with free space, so a full cluster would never have expired a version. Both were found by reading.
 - A failed repetition published twice, which doubled its timeout.
+- The first version that landed had two holes, both found by reading. The search by name read its pages past the check, which is now in the function that reads any page.
+  An empty catalog has the history of one that was never lost and no pending keys, so a paused gateway could have acknowledged a write without markers.
+- New nodes count for markers only once a roster lists them. The model showed that an expiry with only such nodes up made lookups fail.

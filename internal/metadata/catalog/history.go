@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -37,9 +38,9 @@ func getHistory(ctx context.Context) *history {
 	return current
 }
 
-// withHistory returns a context with the present history of the shard.
-func (s *shard) withHistory(ctx context.Context) (context.Context, error) {
-	results, err := s.read(ctx, clientv3.OpGet(historyKey), clientv3.OpGet(fenceKey))
+// withHistory returns a context with the present history of the shard, which it reads with read.
+func withHistory(ctx context.Context, read func(context.Context, ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error)) (context.Context, error) {
+	results, _, err := read(ctx, clientv3.OpGet(historyKey), clientv3.OpGet(fenceKey))
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +73,7 @@ func (s *shard) checkHistory(ctx context.Context, expected *history) error {
 // one has begun, the shard rejects the remaining transactions of write, and the storage nodes reject its markers.
 func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(context.Context) error) error {
 	shard := c.getShard(id)
-	ctx, err := shard.withHistory(ctx)
+	ctx, err := withHistory(ctx, shard.readWithRevision)
 	if err != nil {
 		return err
 	}

@@ -59,17 +59,7 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 }
 
 func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
-	var records []*mvccpb.KeyValue
-	err := s.runPublishedRead(ctx, func(ctx context.Context) (_ []keyRange, err error) {
-		// A page also shows that the IDs between its records are absent.
-		pending := keyRange{pendingPrefix + strings.TrimPrefix(keys.start, currentPrefix), getPrefixRange(pendingPrefix).end}
-		if records, err = s.readPage(ctx, keys.newRequest(), limit); len(records) == limit {
-			pending.end = getPendingRange(parseVideoID(records[limit-1].Key)).end
-		} else if end, hasEnd := strings.CutPrefix(keys.end, currentPrefix); hasEnd {
-			pending.end = pendingPrefix + end
-		}
-		return []keyRange{pending}, err
-	})
+	records, err := s.readPage(ctx, keys.newRequest(), limit)
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}
@@ -97,21 +87,29 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 	return page, nil
 }
 
-// readPage returns the first limit entries of the range, hedged like a lookup.
-func (s *shard) readPage(ctx context.Context, request *pb.RangeRequest, limit int) ([]*mvccpb.KeyValue, error) {
-	if _, err := s.readComplete(ctx); err != nil {
-		return nil, err
-	}
+// readPage returns the first limit entries of a range of current records.
+func (s *shard) readPage(ctx context.Context, request *pb.RangeRequest, limit int) (page []*mvccpb.KeyValue, err error) {
+	err = s.runPublishedRead(ctx, func(ctx context.Context) (_ []keyRange, err error) {
+		// A page also shows that the IDs between its records are absent.
+		pending := keyRange{pendingPrefix + strings.TrimPrefix(string(request.Key), currentPrefix), getPrefixRange(pendingPrefix).end}
+		if page, err = s.receivePage(ctx, request, limit); len(page) == limit {
+			pending.end = getPendingRange(parseVideoID(page[limit-1].Key)).end
+		} else if end, hasEnd := strings.CutPrefix(string(request.RangeEnd), currentPrefix); hasEnd {
+			pending.end = pendingPrefix + end
+		}
+		return []keyRange{pending}, err
+	})
+	return page, err
+}
+
+// receivePage is hedged like a lookup.
+func (s *shard) receivePage(ctx context.Context, request *pb.RangeRequest, limit int) ([]*mvccpb.KeyValue, error) {
 	pageContext := metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
-	page, err := readHedged(pageContext, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
+	return readHedged(pageContext, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
 		err = receiveRange(ctx, member, request, func(chunk []*mvccpb.KeyValue) bool {
 			page = append(page, chunk...)
 			return len(page) < limit
 		})
 		return page[:min(limit, len(page))], err
 	})
-	if err == nil { // An empty catalog may have replaced the members during the retries.
-		_, err = s.readComplete(ctx)
-	}
-	return page, err
 }

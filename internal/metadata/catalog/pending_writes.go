@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -47,6 +46,7 @@ func listPendingRanges(operations []clientv3.Op) (ranges []keyRange) {
 			ranges = append(ranges, getPendingRange(id))
 		}
 	}
+	slices.SortFunc(ranges, func(a, b keyRange) int { return strings.Compare(a.start, b.start) })
 	return slices.Compact(ranges)
 }
 
@@ -78,9 +78,9 @@ func (s *shard) readPublished(ctx context.Context, operations ...clientv3.Op) ([
 }
 
 // runPublishedRead runs read, and then publishes the pending writes in the ranges that it returns. If it returns
-// nil, all that read has seen of their videos survives the loss of the catalog.
+// nil, the catalog was complete, and all that read has seen of their videos survives its loss.
 func (s *shard) runPublishedRead(ctx context.Context, read func(context.Context) ([]keyRange, error)) error {
-	ctx, err := s.withHistory(WithAttempt(ctx, nil))
+	ctx, err := withHistory(WithAttempt(ctx, nil), s.readCompleteWithRevision)
 	if err != nil {
 		return err
 	}
@@ -140,21 +140,22 @@ func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[st
 
 // publishWrites publishes the pending writes of id. It must run within runConfirmed.
 func (s *shard) publishWrites(ctx context.Context, id string) error {
-	return s.forEachPendingVideo(ctx, []keyRange{getPendingRange(id)}, s.publishEntries)
+	return s.forEachPendingVideo(bypassRebuildGate(ctx), []keyRange{getPendingRange(id)}, s.publishEntries)
 }
 
 // forEachPendingVideo calls publish with the entries of each video in ranges, in commit order. It
 // returns errHistoryChanged unless the shard has the history of ctx, in which an absent key proves a publication.
 func (s *shard) forEachPendingVideo(ctx context.Context, ranges []keyRange, publish func(context.Context, []*mvccpb.KeyValue) error) error {
-	stored, err := s.readSnapshot(ctx, append(listRangeReads(ranges), clientv3.OpGet(historyKey))...)
+	// An empty catalog has the history of one that was never lost, so the read must refuse it.
+	results, _, err := s.readCompleteWithRevision(ctx, append(listRangeReads(ranges), clientv3.OpGet(historyKey))...)
 	if err != nil {
 		return err
-	} else if string(stored[historyKey].GetValue()) != getHistory(ctx).id {
+	} else if string(append(results[len(ranges)], nil)[0].GetValue()) != getHistory(ctx).id {
 		return errHistoryChanged
 	}
-	delete(stored, historyKey)
-	byID := map[string][]*mvccpb.KeyValue{}
-	for _, entry := range slices.SortedFunc(maps.Values(stored), func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }) {
+	pending, byID := slices.Concat(results[:len(ranges)]...), map[string][]*mvccpb.KeyValue{}
+	slices.SortFunc(pending, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+	for _, entry := range pending {
 		id := parsePendingID(entry.Key)
 		byID[id] = append(byID[id], entry)
 	}
@@ -178,7 +179,7 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 	}
 	var rangeErr error // A reader ignores it, so the later writes are still sent. Their keys remain.
 	for chunk := range slices.Chunk(entries, entriesPerBatch) {
-		batches, err := mergeBatches(chunk)
+		batches, err := s.decodeBatches(ctx, chunk)
 		for index := 0; index < len(batches) && err == nil; index++ {
 			if err = s.catalog.writeCommitMarkers(ctx, batches[index]); errors.Is(err, ErrTooFewInRange) {
 				rangeErr, err = err, nil
@@ -201,12 +202,17 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 	return rangeErr
 }
 
-// mergeBatches joins the consecutive batches that only the witnesses receive, such as those of a large purge.
-func mergeBatches(entries []*mvccpb.KeyValue) (batches []MarkerBatch, err error) {
+// decodeBatches joins the consecutive batches that only the witnesses receive, such as those of a large purge.
+// The state of the video replaces an undecodable batch, which would otherwise block it for good.
+func (s *shard) decodeBatches(ctx context.Context, entries []*mvccpb.KeyValue) (batches []MarkerBatch, err error) {
 	for _, entry := range entries {
 		var batch MarkerBatch
-		if err := decodeValue(entry, &batch); err != nil {
-			return nil, err
+		if decodeValue(entry, &batch) != nil {
+			state, err := s.catalog.GetVideoState(bypassRebuildGate(ctx), parsePendingID(entry.Key))
+			if err != nil {
+				return nil, err
+			}
+			batch = MarkerBatch{VideoID: state.ID, Markers: state.listWitnessMarkers()}
 		}
 		if last := len(batches) - 1; last >= 0 && len(batches[last].Homes)+len(batch.Homes) == 0 {
 			batches[last].Markers = append(batches[last].Markers, batch.Markers...)

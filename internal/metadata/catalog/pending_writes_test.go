@@ -88,6 +88,9 @@ func TestNoAnswerRevealsAPendingWrite(t *testing.T) {
 		"backup": func(f *pendingFixture) error {
 			return getError(f.reader.WriteBackup(f.Context(), "cluster", io.Discard))
 		},
+		"filter": func(f *pendingFixture) error {
+			return getError(f.reader.FilterVideos(f.Context(), "", func(string, string) bool { return true }, catalog.FilterLimits{MatchCount: 10}))
+		},
 		"collection": func(f *pendingFixture) error {
 			return getError(f.reader.ListRemovalMarkers(f.Context(), 0, []video.Reference{f.retained.Reference()}))
 		},

@@ -1,0 +1,43 @@
+package catalog
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// An empty catalog has the history of one that was never lost, and no pending write.
+func TestWriteIsNotAcknowledgedIfAnEmptyCatalogHasReplacedItsPendingKey(t *testing.T) {
+	client := startEmptyCatalog(t, 1)
+	client.confirmsShards = true
+	client.SetMarkerWriter(func(context.Context, MarkerBatch) error { return nil })
+	shard := client.shards[0]
+	require.NoError(t, shard.setValue(t.Context(), shardCountKey, encodeValue(1)))
+	err := client.runConfirmed(t.Context(), "pilot", func(ctx context.Context) error {
+		next := &change{markers: MarkerBatch{VideoID: "pilot", Markers: []video.Marker{newDeletionMarker("pilot", 1)}}}
+		require.NoError(t, shard.update(ctx, func(context.Context) (*change, error) { return next, nil }))
+		_, err := shard.Txn(ctx).Then(clientv3.OpDelete(firstKey, clientv3.WithRange(lastKey))).Commit()
+		return err
+	})
+	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestUndecodablePendingWriteIsReplacedByTheStateOfItsVideo(t *testing.T) {
+	client, ctx := startEmptyCatalog(t, 1), t.Context()
+	var markers []video.Marker
+	client.SetMarkerWriter(func(_ context.Context, batch MarkerBatch) error {
+		markers = append(markers, batch.Markers...)
+		return nil
+	})
+	_, err := client.shards[0].Txn(ctx).Then(putDeletionOrder("pilot", 7), clientv3.OpPut(getPendingRange("pilot").start, "\xff")).Commit()
+	require.NoError(t, err)
+	for range 2 {
+		_, err = client.GetVideo(ctx, "pilot")
+		require.ErrorIs(t, err, ErrNotFound)
+		require.Equal(t, []video.Marker{newDeletionMarker("pilot", 7)}, markers)
+	}
+}
