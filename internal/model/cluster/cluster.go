@@ -63,11 +63,13 @@ type Node struct {
 	Revision int64
 }
 
-// GetLowestFormatLevel returns the level of the formats that all nodes read.
+// GetLowestFormatLevel returns the level of the formats that all nodes read. A retired node receives no new data.
 func GetLowestFormatLevel(nodes []Node) uint8 {
 	level := uint8(FormatLevel)
 	for index := range nodes {
-		level = min(level, nodes[index].FormatLevel)
+		if !nodes[index].IsRetired {
+			level = min(level, nodes[index].FormatLevel)
+		}
 	}
 	return level
 }
