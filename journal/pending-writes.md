@@ -47,4 +47,5 @@ Expiry would have caused such writes during every storage outage, so the control
 - A failed repetition published twice, which doubled its timeout.
 - The first version that landed had two holes, both found by reading. The search by name read its pages past the check, which is now in the function that reads any page.
   An empty catalog has the history of one that was never lost and no pending keys, so a paused gateway could have acknowledged a write without markers.
+- A model-run test of real processes found two more readers: the report of retained versions, which scans, and the premiere, which a delete removed before its publication.
 - New nodes count for markers only once a roster lists them. The model showed that an expiry with only such nodes up made lookups fail.

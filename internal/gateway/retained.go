@@ -143,7 +143,7 @@ func (g *gateway) getRetention(writer http.ResponseWriter, request *http.Request
 		return nil
 	}
 	for shardIndex := range g.catalog.ShardCount() {
-		if err := g.catalog.ScanReplaced(request.Context(), shardIndex, addRecord); err != nil {
+		if err := g.catalog.ScanPublishedReplaced(request.Context(), shardIndex, addRecord); err != nil {
 			return err
 		}
 	}

@@ -38,12 +38,15 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 		ctx = bypassRebuildGate(ctx)
 	}
 	if d.retired == nil && (err == nil || errors.Is(err, video.ErrPreconditionFailed)) {
-		return cmp.Or(d.completeDelete(ctx, d.id, d.needsNotices()), d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, ErrNotFound))
+		if err := d.completeDelete(ctx, d.id, d.needsNotices()); err != nil {
+			return err
+		}
+		return cmp.Or(d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, ErrNotFound))
 	} else if err != nil {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx)
-	err = cmp.Or(d.purgeDeletedVersions(ctx, d.id, d.needsNotices()), d.removeOrphanedPremiere(ctx, d.id, true))
+	err = cmp.Or(d.purgeDeletedVersions(ctx, d.id, d.needsNotices()), d.removeDeletedPremiere(ctx, d.id, true))
 	if err == nil && d.isDuringRebuild { // The rebuild may have yet to find a later version.
 		return d.rewriteMarkers(ctx, d.id)
 	}
@@ -52,7 +55,21 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 
 // completeDelete removes the retained versions and the premiere of a deleted video. It is idempotent.
 func (c *Catalog) completeDelete(ctx context.Context, id string, needsNotices bool) error {
-	return cmp.Or(c.purgeDeletedVersions(ctx, id, needsNotices), c.removeOrphanedPremiere(ctx, id, false))
+	return cmp.Or(c.purgeDeletedVersions(ctx, id, needsNotices), c.removeDeletedPremiere(ctx, id, false))
+}
+
+// removeDeletedPremiere first publishes the delete, which the absence of the premiere would show.
+func (c *Catalog) removeDeletedPremiere(ctx context.Context, id string, followsOwnDelete bool) error {
+	_, err := c.readPremiere(ctx, id)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err == nil {
+		err = c.getShard(id).publishWrites(ctx, id)
+	}
+	if err != nil {
+		return err
+	}
+	return c.removeOrphanedPremiere(ctx, id, followsOwnDelete)
 }
 
 func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {

@@ -116,6 +116,13 @@ func (c *Catalog) ScanReplaced(ctx context.Context, shardIndex int, visit func(*
 	})
 }
 
+// ScanPublishedReplaced is ScanReplaced for an answer to a client, which may be sent only if it returns nil.
+func (c *Catalog) ScanPublishedReplaced(ctx context.Context, shardIndex int, visit func(*video.Record) error) error {
+	return c.shards[shardIndex].runPublishedRead(ctx, func(ctx context.Context) ([]keyRange, error) {
+		return []keyRange{getPrefixRange(pendingPrefix)}, c.ScanReplaced(ctx, shardIndex, visit)
+	})
+}
+
 // IsDeletionSuspended reports whether the shard was restored and has not been reconciled since.
 func (c *Catalog) IsDeletionSuspended(ctx context.Context, shardIndex int) (bool, error) {
 	_, revision, err := c.shards[shardIndex].readRawValue(ctx, reconcileKey)

@@ -91,6 +91,9 @@ func TestNoAnswerRevealsAPendingWrite(t *testing.T) {
 		"filter": func(f *pendingFixture) error {
 			return getError(f.reader.FilterVideos(f.Context(), "", func(string, string) bool { return true }, catalog.FilterLimits{MatchCount: 10}))
 		},
+		"retention": func(f *pendingFixture) error {
+			return f.reader.ScanPublishedReplaced(f.Context(), 0, func(*video.Record) error { return nil })
+		},
 		"collection": func(f *pendingFixture) error {
 			return getError(f.reader.ListRemovalMarkers(f.Context(), 0, []video.Reference{f.retained.Reference()}))
 		},
@@ -141,6 +144,18 @@ func TestListingNeedsOnlyThePendingWritesOfItsPage(t *testing.T) {
 		require.NoError(f, getError(f.writer.GetVideo(f.Context(), "pilot-2")))
 		require.ErrorIs(f, listVideos("", "", 2), catalog.ErrTooFewMarkers)
 		require.ErrorIs(f, listVideos("pi", "pilot", 1), catalog.ErrTooFewMarkers)
+	})
+}
+
+func TestPendingDeleteKeepsThePremiere(t *testing.T) {
+	runWithPendingFixture(t, func(f *pendingFixture) {
+		require.NoError(f, f.reader.PutPremiere(f.Context(), video.Premiere{VideoID: "pilot", ExpectedViewers: 1, VideoCreatedAt: f.current.CreatedAt}))
+		for range 2 {
+			f.failDelete()
+			require.NoError(f, getError(f.reader.GetPremiere(f.Context(), "pilot")))
+		}
+		require.ErrorIs(f, f.reader.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, getError(f.reader.GetPremiere(f.Context(), "pilot")), catalog.ErrNotFound)
 	})
 }
 
