@@ -63,15 +63,15 @@ func (l *directLink) getSignedReference() video.Reference {
 }
 
 // getImagesReference is signed by the second token of a thumbnail track's link, because the relative URIs of its sprites have the track's tokens.
-func (l *directLink) getImagesReference() video.Reference {
-	return video.Reference{ID: l.id + "/images/"}
+func (l *directLink) getImagesReference(trackToken string) video.Reference {
+	return video.Reference{ID: l.id + "/images/" + trackToken}
 }
 
 func (s *Server) signDirectLink(record *video.Record, linkType api.LinkType, name string, expiresAt time.Time) string {
 	link := directLink{id: record.ID, linkType: linkType, name: name}
 	token := s.signVideoToken(record, link.getSignedReference(), expiresAt)
 	if slices.Contains(thumbnailTrackExtensions, strings.ToLower(path.Ext(name))) && s.Catalog.GetFormatLevel() >= imagesTokenFormatLevel {
-		token += "." + s.signVideoToken(record, link.getImagesReference(), expiresAt)
+		token += "." + s.signVideoToken(record, link.getImagesReference(token), expiresAt)
 	}
 	return fmt.Sprintf("%s%s/%s/%s/%s", PathPrefix, record.ID, linkType, token, hls.EscapePath(name))
 }
@@ -94,13 +94,15 @@ func IsDirectLink(urlPath string) bool {
 
 // verifyDirectLink is verifyPath for a direct link.
 func (s *Server) verifyDirectLink(link *directLink, now time.Time) (signing.Claims, error) {
-	token, signed := link.token, link.getSignedReference()
-	if trackToken, imagesToken, isOfTrack := strings.Cut(token, "."); isOfTrack && link.linkType == api.LinkFile {
-		if token = trackToken; strings.HasPrefix(mime.TypeByExtension(path.Ext(link.name)), "image/") {
-			token, signed = imagesToken, link.getImagesReference()
-		}
+	var claims signing.Claims
+	var err error
+	token, imagesToken, isOfTrack := strings.Cut(link.token, ".")
+	if isOfTrack {
+		claims, err = s.GetSigningKeys().Verify(imagesToken, link.getImagesReference(token), now)
 	}
-	claims, err := s.GetSigningKeys().Verify(token, signed, now)
+	if isSprite := isOfTrack && link.linkType == api.LinkFile && strings.HasPrefix(mime.TypeByExtension(path.Ext(link.name)), "image/"); err == nil && !isSprite {
+		claims, err = s.GetSigningKeys().Verify(token, link.getSignedReference(), now)
+	}
 	if err != nil {
 		return claims, api.NewProblem(http.StatusForbidden, "%s", err)
 	}

@@ -141,5 +141,14 @@ func TestLinkOfAThumbnailTrackCoversOnlyImages(t *testing.T) {
 			require.Equal(t, expected, isValid("a/track.vtt", name), name)
 		}
 		require.False(t, isValid("poster.jpg", "sprite.jpg"))
+
+		link, _ := parseDirectLink(server.signFilePath(record, "track.vtt", time.Time{}))
+		trackToken, imagesToken, _ := strings.Cut(link.token, ".")
+		for _, link.name = range []string{"track.vtt", "sprite.jpg"} {
+			for _, link.token = range []string{trackToken + ".A", "." + imagesToken, imagesToken + "." + imagesToken} {
+				_, err := server.verifyDirectLink(&link, time.Now())
+				require.Error(t, err, link)
+			}
+		}
 	})
 }
