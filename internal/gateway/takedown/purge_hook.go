@@ -52,6 +52,9 @@ func (h *PurgeHook) Run(ctx context.Context) {
 	for shardIndex := range h.catalog.ShardCount() {
 		slots := semaphore.NewWeighted(maxClaimCount)
 		group.Go(func() {
+			wait.Repeat(ctx, purgePollInterval, func() { _ = h.catalog.StartPurgeTimers(ctx, shardIndex) }) // The next poll repeats what fails.
+		})
+		group.Go(func() {
 			wait.Repeat(ctx, purgePollInterval, func() { h.claimDueNotices(ctx, shardIndex, slots, &group) })
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -16,6 +15,9 @@ import (
 
 // purgeNoticePrefix + <due time>/<random> holds a PurgeNotice until it has been delivered.
 const purgeNoticePrefix = "purge/"
+
+// timersPerWrite keeps a transaction within etcd's 128 operations.
+const timersPerWrite = 100
 
 // PurgeDelay is the time within which gateways apply a takedown. After an earlier purge, a cache could fill again.
 const PurgeDelay = 10 * time.Second
@@ -93,29 +95,46 @@ func (n *PurgeNotice) schedule(dueAt time.Time) clientv3.Op {
 	return clientv3.OpPut(n.key, encodeValue(n))
 }
 
-// ClaimPurgeNotice returns the shard's first notice that is due at now, or nil. Unless the caller
+// reschedule returns the change that moves a notice whose key has revision.
+func (n *PurgeNotice) reschedule(revision int64, dueAt time.Time) *change {
+	key := n.key
+	return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), n.schedule(dueAt)}}
+}
+
+// newNoticesEnd follows the keys of the notices that no gateway has seen.
+var newNoticesEnd = formatPurgeNoticePrefix(time.UnixMilli(1))
+
+// findPurgeNotice returns the first notice in keys and its revision, or nil.
+func (s *shard) findPurgeNotice(ctx context.Context, keys keyRange) (*PurgeNotice, int64, error) {
+	for {
+		response, err := s.Get(ctx, keys.start, clientv3.WithRange(keys.end), clientv3.WithLimit(1))
+		if err != nil || len(response.Kvs) == 0 {
+			return nil, 0, err
+		}
+		entry := response.Kvs[0]
+		if notice := (&PurgeNotice{key: string(entry.Key), shardIndex: s.index}); decodeValue(entry, notice) == nil {
+			return notice, entry.ModRevision, nil
+		}
+		keys.start = string(entry.Key) + "\x00" // An undecodable notice cannot be delivered, and must not delay the others.
+	}
+}
+
+// ClaimPurgeNotice returns a notice of the shard that is due at now, or nil. New ones come last. Unless the caller
 // completes it or starts its timer, it is due again after getRetryDelay(AttemptCount).
 func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time.Time, getRetryDelay func(attemptCount int) time.Duration) (notice *PurgeNotice, err error) {
 	shard := c.shards[shardIndex]
-	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
-		var entry *mvccpb.KeyValue
-		// An undecodable notice cannot be delivered, and must not delay the others.
-		for start := purgeNoticePrefix; ; start = string(entry.Key) + "\x00" {
-			response, err := shard.Get(ctx, start, clientv3.WithRange(formatPurgeNoticePrefix(now)), clientv3.WithLimit(1))
-			if notice = nil; err != nil || len(response.Kvs) == 0 {
-				return nil, err
-			}
-			if entry, notice = response.Kvs[0], (&PurgeNotice{shardIndex: shardIndex}); decodeValue(entry, notice) == nil {
-				break
-			}
+	err = shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
+		var revision int64
+		if notice, revision, err = shard.findPurgeNotice(ctx, keyRange{newNoticesEnd, formatPurgeNoticePrefix(now)}); err == nil && notice == nil {
+			notice, revision, err = shard.findPurgeNotice(ctx, keyRange{purgeNoticePrefix, newNoticesEnd})
+		}
+		if notice == nil {
+			return nil, err
 		}
 		if notice.IsTimerStarted {
 			notice.AttemptCount++
 		}
-		return &change{
-			conditions: []clientv3.Cmp{hasRevision(string(entry.Key), entry.ModRevision)},
-			operations: []clientv3.Op{clientv3.OpDelete(string(entry.Key)), notice.schedule(now.Add(getRetryDelay(notice.AttemptCount)))},
-		}, nil
+		return notice.reschedule(revision, now.Add(getRetryDelay(notice.AttemptCount))), nil
 	})
 	return notice, err
 }
@@ -125,15 +144,50 @@ func (c *Catalog) StartPurgeTimer(ctx context.Context, claimed *PurgeNotice) err
 	if err := c.PublishPendingWrites(ctx, claimed.Reference.ID); err != nil {
 		return err
 	}
-	shard, started, dueAt := c.shards[claimed.shardIndex], *claimed, c.Now().Add(cmp.Or(c.purgeDelay, PurgeDelay))
-	started.IsTimerStarted = true
+	shard, dueAt := c.shards[claimed.shardIndex], c.getPurgeDueTime()
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		_, revision, err := shard.readRawValue(ctx, claimed.key)
 		if err != nil || revision == 0 {
 			return nil, err
 		}
-		return &change{conditions: []clientv3.Cmp{hasRevision(claimed.key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(claimed.key), started.schedule(dueAt)}}, nil
+		started := *claimed
+		started.IsTimerStarted = true
+		return started.reschedule(revision, dueAt), nil
 	})
+}
+
+func (c *Catalog) getPurgeDueTime() time.Time { return c.Now().Add(cmp.Or(c.purgeDelay, PurgeDelay)) }
+
+// StartPurgeTimers is StartPurgeTimer for all new notices of a shard, without claims. It leaves those of pending writes to a claim.
+func (c *Catalog) StartPurgeTimers(ctx context.Context, shardIndex int) error {
+	shard := c.shards[shardIndex]
+	for start, hasMore := purgeNoticePrefix, true; hasMore; {
+		var page *clientv3.GetResponse
+		err := shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
+			if page, err = shard.Get(ctx, start, clientv3.WithRange(newNoticesEnd), clientv3.WithLimit(timersPerWrite)); err != nil || len(page.Kvs) == 0 {
+				return nil, err
+			}
+			isPending, err := c.ListPendingVideos(ctx, shardIndex)
+			next, dueAt := &change{}, c.getPurgeDueTime()
+			for _, entry := range page.Kvs {
+				if notice := (PurgeNotice{key: string(entry.Key)}); decodeValue(entry, &notice) == nil && !isPending[notice.Reference.ID] {
+					notice.IsTimerStarted = true
+					move := notice.reschedule(entry.ModRevision, dueAt) // Another gateway may move some of them first.
+					next.operations = append(next.operations, clientv3.OpTxn(move.conditions, move.operations, nil))
+				}
+			}
+			if len(next.operations) == 0 {
+				return nil, err
+			}
+			return next, err
+		})
+		if err != nil {
+			return err
+		} else if hasMore = page.More; hasMore {
+			start = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+		}
+	}
+	return nil
 }
 
 // CompletePurgeNotice removes a claimed notice.
