@@ -73,6 +73,11 @@ var getDeclaredInputs = sync.OnceValue(func() map[string]declaredInput {
 
 // refuseUndeclaredInput returns a problem for any input that the handler of pattern would ignore.
 func refuseUndeclaredInput(writer http.ResponseWriter, request *http.Request, pattern string) error {
+	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") && request.ContentLength != 0 {
+		return api.NewProblem(http.StatusUnsupportedMediaType, "Content-Encoding is %.40q, expected a body without an encoding", encoding)
+	} else if request.Header.Get("Content-Md5") != "" {
+		return api.NewProblem(http.StatusBadRequest, "the header Content-MD5 is not supported, expected %s", api.DigestHeader)
+	}
 	input := getDeclaredInputs()[pattern]
 	if err := input.checkQuery(request.URL.RawQuery); err != nil || pattern == tus.BasePath { // Package tus checks its headers and bodies.
 		return err

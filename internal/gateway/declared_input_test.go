@@ -56,6 +56,8 @@ func TestInputThatAHandlerWouldIgnoreIsRefused(t *testing.T) {
 		{request: "DELETE /v1/nodes/a/maintenance?accepted_ends=", expectedDetail: "accepted_ends"},
 		{request: "DELETE /v1/videos/a", body: `{"version": "1"}`, expectedDetail: `unknown field \"version\"`},
 		{request: "POST /v1/nodes/a/drain", body: "accepted_risk=none", expectedDetail: "invalid JSON body"},
+		{request: "PUT /v1/videos/a", header: "Content-MD5", expectedDetail: "Content-MD5"},
+		{request: "PATCH /v1/uploads/a", header: "Content-Encoding", expectedDetail: "Content-Encoding"},
 		{request: "DELETE /v1/nodes/a", header: "If-Match", expectedDetail: "If-Match"},
 		{request: "PUT /v1/videos/a/tracks/b", header: api.IfNotDeletedHeader, expectedDetail: api.IfNotDeletedHeader},
 	} {
@@ -65,7 +67,7 @@ func TestInputThatAHandlerWouldIgnoreIsRefused(t *testing.T) {
 			request.Header.Set(test.header, "*")
 		}
 		response := sendToEmptyHandlers(request)
-		assert.Equal(t, test.expectedDetail != "", response.Code == http.StatusBadRequest, "%s: %s", test.request, response.Body)
+		assert.Equal(t, test.expectedDetail != "", response.Code >= http.StatusBadRequest, "%s: %s", test.request, response.Body)
 		assert.Contains(t, response.Body.String(), test.expectedDetail, test.request)
 	}
 }

@@ -126,7 +126,7 @@ func TestAPI(t *testing.T) {
 		past := []byte(`{"starts_at": "2020-01-31T20:00:00Z", "ramp_seconds": 600, "expected_viewers": 5}`)
 		h.send(t, http.MethodPut, "/v1/videos/pilot/premiere", past).requireProblem(t, http.StatusBadRequest, "2020-01-31T20:10:00Z, expected a time after")
 		for _, trailer := range []string{"x", "}", ` {"channels": 2}`} {
-			h.send(t, http.MethodPut, "/v1/nodes/storage-0/injection", []byte(`{"channels": 1}`+trailer)).requireProblem(t, http.StatusBadRequest, "end after the value")
+			h.send(t, http.MethodPut, "/v1/nodes/storage-0/injection", []byte(`{"channels": 1}`+trailer)).requireProblem(t, http.StatusBadRequest, "after top-level value")
 		}
 		h.send(t, http.MethodPut, "/v1/nodes/storage-0/injection", []byte(`{"channels": 1}`)).requireProblem(t, http.StatusForbidden, "--allow-injection")
 		h.send(t, http.MethodPost, "/v1/nodes/storage-99/drain", nil).requireProblem(t, http.StatusNotFound, "storage-99")

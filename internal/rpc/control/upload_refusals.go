@@ -20,5 +20,5 @@ var UploadRefusalCauses = map[UploadRefusal]string{
 	RefusalNodes:    "fewer than 12 storage nodes accept a fragment",
 	RefusalMarkers:  "fewer than 5 storage nodes of the roster accept a marker",
 	RefusalCatalog:  "the catalog accepts no write",
-	RefusalSpool:    "--spool-dir is full or failing",
+	RefusalSpool:    "one does not fit in --spool-dir, or that is failing",
 }
