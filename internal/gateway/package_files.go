@@ -142,10 +142,6 @@ func setPublic(files []api.UnreferencedFile, isSelected func(filePath string) bo
 	return changedCount
 }
 
-func (f *packageFiles) listPublic() []api.UnreferencedFile {
-	return slices.DeleteFunc(f.listAll(), func(file api.UnreferencedFile) bool { return !file.Public })
-}
-
 // buildPatterns selects exactly the public files, without exclusions. The result may exceed the limits of a list.
 func (f *packageFiles) buildPatterns() []string {
 	patterns := append(api.BuildPublicPatterns(f.unreferenced), f.buildReferencedPatterns()...)
