@@ -22,7 +22,7 @@ The model excused it by forgetting all answers at each loss. Without that, 20 of
 
 Only (b) was built. Its price is that a write whose markers fail makes its video, and the listing page with it, answer 503. That takes fewer than 5 writable storage
 nodes in the whole cluster, or for one gateway, fewer than 5 that it reaches. A replacement has written 12 fragments a moment earlier, and the streams of the old version continue.
-Expiry would have caused such writes during every storage outage, so the controller now waits with it until 5 nodes are up.
+Expiry would have caused such writes during every storage outage, so each pass first stores a marker without effect, and stops at its first failure.
 
 ## Details
 
@@ -48,4 +48,6 @@ Expiry would have caused such writes during every storage outage, so the control
 - The first version that landed had two holes, both found by reading. The search by name read its pages past the check, which is now in the function that reads any page.
   An empty catalog has the history of one that was never lost and no pending keys, so a paused gateway could have acknowledged a write without markers.
 - A model-run test of real processes found two more readers: the report of retained versions, which scans, and the premiere, which a delete removed before its publication.
-- New nodes count for markers only once a roster lists them. The model showed that an expiry with only such nodes up made lookups fail.
+- The expiry then counted running nodes. The model showed that new nodes do not count until a roster lists them, and real processes that nodes with read-only disks do not. Only a write tells.
+  Markers before the expiry's commit would close the remaining milliseconds, but would delete the version of a racing rollback, or end its streams.
+- Without checkpoints, a write that changed nothing repeated the patterns of all versions and 90 days of removals. It now omits long patterns of retained versions, and removals older than a day.

@@ -3,15 +3,15 @@ package gc
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -58,16 +58,23 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	})
 	// After a restore, a replaced version may be the target of a rollback that the backup lacks.
 	isSuspended, suspensionErr := c.config.Catalog.IsDeletionSuspended(ctx, shardIndex)
-	// An expiry whose markers fail would leave its video unreadable.
-	canExpire := !isSuspended && c.countMarkerNodes() > markers.MaxUnreadNodes
+	// An expiry whose markers fail makes its video unavailable, so none is begun without a quorum or after a failure.
+	checkQuorum := sync.OnceValue(func() error { return c.config.Catalog.CheckMarkerQuorum(ctx) })
+	var hasFailedMarkers atomic.Bool
 	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
 		entryCount++
-		if expired := *record; expired.ExpiresAt.Before(now) && canExpire {
+		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
 			updates.Go(func() error {
-				if err := c.config.Catalog.ConfirmExpiry(ctx, shardIndex, &expired); err != nil {
+				if err := checkQuorum(); err != nil || hasFailedMarkers.Load() {
+					return err
+				} else if err := c.config.Catalog.ConfirmExpiry(ctx, shardIndex, &expired); err != nil {
 					return err
 				}
-				return catalog.SkipDecodeError(ctx, c.config.Catalog.PurgeVersions(ctx, expired))
+				err := c.config.Catalog.PurgeVersions(ctx, expired)
+				if errors.Is(err, catalog.ErrTooFewMarkers) && !errors.Is(err, catalog.ErrTooFewInRange) {
+					hasFailedMarkers.Store(true)
+				}
+				return catalog.SkipDecodeError(ctx, err)
 			})
 		}
 		return nil
@@ -94,16 +101,6 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		entryCount += deletionCount
 	}
 	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, updates.Wait())
-}
-
-// countMarkerNodes counts the available nodes whose markers a rebuild would wait for.
-func (c *Collector) countMarkerNodes() (count int) {
-	for _, server := range c.config.Fleet.GetView().Registered {
-		if server.IsAvailable() && server.Mode == cluster.ModeActive && !server.IsUnlisted && c.config.Catalog.GetRosterLimit().Includes(server.ID) {
-			count++
-		}
-	}
-	return count
 }
 
 // getOldestAuditTime returns the time, at most now, by which tombstones and deletions expire. A node that has been

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -11,7 +13,10 @@ import (
 // removalCheckpoint is no version. v0.7.0 stored it as a removal, which expires like the others.
 var removalCheckpoint video.Version
 
-// rewriteMarkers writes the markers of the whole state of id. It must run within runConfirmed.
+// maxRewrittenRemovalAge bounds what a video with many versions repeats. Garbage collection marks a removal within seconds.
+const maxRewrittenRemovalAge = 24 * time.Hour
+
+// rewriteMarkers writes the markers of the state of id. It must run within runConfirmed.
 func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	state, err := c.GetVideoState(ctx, id)
 	if err != nil {
@@ -21,7 +26,11 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	if err := c.getShard(id).publishWrites(ctx, id); err != nil {
 		return err
 	}
-	batch := MarkerBatch{VideoID: id, Markers: state.listWitnessMarkers()}
+	minOrder, current := encodeTime(c.Now().Add(-maxRewrittenRemovalAge)), state.GetCurrent()
+	batch := MarkerBatch{VideoID: id, Markers: slices.DeleteFunc(state.listWitnessMarkers(), func(marker video.Marker) bool {
+		// The short marker of a retained version's patterns hides all its files, unless a node has the long one.
+		return marker.RemovalOrder > 0 && marker.RemovalOrder < minOrder || hasLongPatterns(marker) && (current == nil || marker.Key.Version != current.Version)
+	})}
 	if state.Takedown != nil {
 		return c.writeTakedownMarkers(ctx, batch, state)
 	}

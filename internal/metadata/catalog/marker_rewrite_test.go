@@ -3,8 +3,10 @@ package catalog_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,7 +46,7 @@ func TestPurgeRepeatsOnlyTheRemovalsWhoseMarkersMayBeMissing(t *testing.T) {
 	require.Equal(t, purgeCount, removalCount)
 }
 
-func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
+func TestWriteWithoutEffectRepeatsLongPatternsOnlyOfTheCurrentVersion(t *testing.T) {
 	const versionCount = 30
 	store, patternCount := memoryetcd.Start(t, 1).Connect(), 0
 	var patterns []string
@@ -66,7 +68,24 @@ func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
-	require.Equal(t, versionCount*len(patterns), patternCount)
+	require.Equal(t, len(patterns), patternCount)
+}
+
+func TestWriteWithoutEffectRepeatsOnlyRecentRemovals(t *testing.T) {
+	store, removalCount := memoryetcd.Start(t, 1).Connect(), 0
+	for _, age := range []time.Duration{48 * time.Hour, 47 * time.Hour, time.Hour} {
+		store.SetClock(func() time.Time { return time.Now().Add(-age) })
+		require.NoError(t, catalogtest.Commit(t.Context(), store, catalogtest.NewRecord("pilot", 1)))
+		_, err := store.PurgeRetainedVersions(t.Context(), "pilot", nil, video.Precondition{})
+		require.NoError(t, err)
+	}
+	store.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+		removalCount += len(slices.DeleteFunc(batch.Markers, func(marker video.Marker) bool { return !marker.IsDeleted }))
+		return nil
+	})
+	store.SetClock(time.Now)
+	require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
+	require.Equal(t, 1, removalCount)
 }
 
 func TestRepeatedTakedownMarksItsPurgeNotice(t *testing.T) {

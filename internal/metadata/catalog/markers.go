@@ -69,6 +69,16 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	return rangeErr
 }
 
+// CheckMarkerQuorum returns nil if enough storage nodes store a marker that has no effect: that of an expired request.
+func (c *Catalog) CheckMarkerQuorum(ctx context.Context) error {
+	marker := newMarker(video.Reference{ID: video.NewVersion().String()})
+	marker.Request = &video.UsedRequest{}
+	if err := c.writeMarkers(ctx, MarkerBatch{VideoID: marker.VideoID, Markers: []video.Marker{marker}}); err != nil {
+		return fmt.Errorf("%w: too few storage nodes can store markers", ErrUnavailable)
+	}
+	return nil
+}
+
 // ListPatternMarkers returns the markers of a version's public files and of its video's deny list.
 func (c *Catalog) ListPatternMarkers(ctx context.Context, reference video.Reference) ([]video.Marker, error) {
 	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,17 @@ func TestWriteIsNotAcknowledgedIfAnEmptyCatalogHasReplacedItsPendingKey(t *testi
 		return err
 	})
 	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
+	client, sentCount := startEmptyCatalog(t, 1), 0
+	client.SetMarkerWriter(func(_ context.Context, batch MarkerBatch) error {
+		sentCount += len(batch.Markers)
+		require.LessOrEqual(t, len(batch.Markers), 4)
+		return nil
+	})
+	require.NoError(t, client.writeMarkers(t.Context(), MarkerBatch{Markers: slices.Repeat([]video.Marker{{Record: make([]byte, 1<<20)}}, 30)}))
+	require.Equal(t, 30, sentCount)
 }
 
 func TestUndecodablePendingWriteIsReplacedByTheStateOfItsVideo(t *testing.T) {
