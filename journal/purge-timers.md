@@ -19,6 +19,18 @@ The 8 delivery slots are for each shard. With shared slots that are taken before
 
 If the markers reach 5 nodes but not the video's range, the takedown is visible, and a gateway that is cut off may still miss it. The event is then posted every 10 s until the timer can start.
 
+## Bulk deletes
+
+The first version started each timer through a claim, and new notices sorted first. In a model-run check of 4,000 deletes, the first event came after 121 s.
+A separate loop now starts up to 100 timers in one write, and a claim prefers due events.
+
+| 3,000 deletes in 35 s, one shard, two gateways; one run each, side by side on a loaded machine | First event | Median delay | Maximum |
+| --- | --- | --- | --- |
+| v0.7.0 | 10.9 s | 32.7 s | 35.3 s |
+| Now | 10.9 s | 31.1 s | 34.5 s |
+
+Claims are still serial in each shard, which is the remaining delay.
+
 ## Cost
 
-Two more catalog writes for each notice, and a poll of each shard every second instead of every 2 s. By construction an event follows its write by 10 to 12 s, as before.
+One more catalog write for up to 100 notices. An idle gateway reads each shard three times a second, instead of once in 2 s.
