@@ -21,3 +21,13 @@ Its states are ordered by (incarnation, sequence), without a clock, and a rebuil
 looks like one that was never published. The first `Hide` dropped every entry that a new one covered; then hiding and publishing `*` forgot a hidden file that the current version lacked. It now does so only when the list is full.
 
 **Key.** `a/<id>/<zero version>`. Backups, restores, the quarantine of undecodable keys and the scans of witnesses' markers already cover that prefix, in v0.7.0 too.
+
+**Measured.** Median of 10 hides of one of 20 public files, with 12 storage nodes and 3 members on 6 cores that other tests shared; three alternating runs of each release.
+
+| Versions | v0.7.0 | Deny list |
+| --- | --- | --- |
+| 1 | 27, 28, 26 ms | 23, 20, 27 ms |
+| 100 | 722, 550, 722 ms | 353, 218, 327 ms |
+
+A hide still reads the manifest of each version that has public files, to report them. The product code grew by about 340 lines instead of shrinking by the estimated 200:
+publishes, whole lists and the rolling upgrade still need the encodings of a version's patterns.
