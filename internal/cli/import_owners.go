@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxUnsegmentedFileCount is the length of a numbered series above which only one of its files is looked up.
+	// maxUnsegmentedFileCount is the length of a numbered series above which only samples of its files are looked up.
 	maxUnsegmentedFileCount = 16
 	reviewAdvice            = "to store it, set its action to import in the output of 'vodstore import plan'"
 )
@@ -49,12 +49,17 @@ type originIndex struct {
 type ownerFinder struct {
 	*importer
 	idDeriver
-	states  lookupcache.Cache[videoState]
-	origins lookupcache.Cache[originIndex]
+	states     lookupcache.Cache[videoState]
+	origins    lookupcache.Cache[originIndex]
+	receipts   lookupcache.Cache[[]receipts.Receipt]
+	indexedIDs lookupcache.Cache[[]string]
 }
 
 func newOwnerFinder(i *importer, flags *planFlags) *ownerFinder {
-	return &ownerFinder{i, idDeriver{flags.Prefix, path.Base(flags.Source), flags.KeepExtension}, lookupcache.New[videoState](), lookupcache.New[originIndex]()}
+	return &ownerFinder{
+		i, idDeriver{flags.Prefix, path.Base(flags.Source), flags.KeepExtension},
+		lookupcache.New[videoState](), lookupcache.New[originIndex](), lookupcache.New[[]receipts.Receipt](), lookupcache.New[[]string](),
+	}
 }
 
 func (f *ownerFinder) getState(ctx context.Context, id string) (videoState, error) {
@@ -95,7 +100,7 @@ func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originI
 
 // wasImported is discovery.Options.WasImported.
 func (f *ownerFinder) wasImported(ctx context.Context, entry *importplan.Entry) (bool, error) {
-	list, err := f.workspace.receipts.List(entry.ID)
+	list, err := f.listReceipts(entry.ID)
 	expected := f.newReceipt(entry)
 	if found := slices.ContainsFunc(list, func(r receipts.Receipt) bool { return len(r.EntryURLs) > 0 && r.HasSameKey(expected) }); found || err != nil {
 		return found, err
@@ -112,20 +117,28 @@ func (f *ownerFinder) wasImported(ctx context.Context, entry *importplan.Entry) 
 // findPreviousImport returns the title's receipt, or nil. If an edited plan gave the title another ID, it sets entry.ID.
 func (f *ownerFinder) findPreviousImport(entry *importplan.Entry) (*receipts.Receipt, error) {
 	expected := f.newReceipt(entry)
-	previous, _, err := f.workspace.findReceipts(entry.ID, expected)
-	if previous != nil || err != nil {
+	list, err := f.listReceipts(entry.ID)
+	if previous, _ := findReceipts(list, expected); previous != nil || err != nil {
 		return previous, err
 	}
-	ids, err := f.workspace.receipts.ListOwners(expected.SourceURL)
+	ids, err := f.listIndexedIDs(expected.SourceURL)
 	for _, id := range ids {
-		if previous, _, err = f.workspace.findReceipts(id, expected); err != nil {
+		if list, err = f.listReceipts(id); err != nil {
 			break
-		} else if previous != nil && previous.IsRenamed && previous.Prefix == f.prefix {
+		} else if previous, _ := findReceipts(list, expected); previous != nil && previous.IsRenamed && previous.Prefix == f.prefix {
 			entry.ID = id
 			return previous, nil
 		}
 	}
 	return nil, err
+}
+
+func (f *ownerFinder) listReceipts(id string) ([]receipts.Receipt, error) {
+	return f.receipts.GetOrLoad(id, func() ([]receipts.Receipt, error) { return f.workspace.receipts.List(id) })
+}
+
+func (f *ownerFinder) listIndexedIDs(url string) ([]string, error) {
+	return f.indexedIDs.GetOrLoad(url, func() ([]string, error) { return f.workspace.receipts.ListOwners(url) })
 }
 
 // owner is a video that has a file, by a receipt, an origin or only its ID.
@@ -146,34 +159,24 @@ type ownerSearch struct {
 	*ownerFinder
 	entry         *importplan.Entry
 	playlistCount int
-	receiptsByID  map[string][]receipts.Receipt
-}
-
-func (s *ownerSearch) listReceipts(id string) (list []receipts.Receipt, err error) {
-	list, found := s.receiptsByID[id]
-	if !found {
-		list, err = s.workspace.receipts.List(id)
-		s.receiptsByID[id] = list
-	}
-	return list, err
 }
 
 // checkTitle objects to a title, or sets entry.Supersedes, if a file that previous lacks is in another video. A package becomes several
 // titles when its playlists leave the bucket, and titles become one when a playlist refers to them.
 func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, title *discovery.Title, previous *receipts.Receipt) (result *objection, _ error) {
-	search := &ownerSearch{ownerFinder: f, entry: entry, playlistCount: len(f.newReceipt(entry).PlaylistURLs), receiptsByID: map[string][]receipts.Receipt{}}
+	search := &ownerSearch{ownerFinder: f, entry: entry, playlistCount: len(f.newReceipt(entry).PlaylistURLs)}
 	entry.Supersedes = map[string]string{}
 	members := slices.DeleteFunc(slices.Clone(title.Members), func(member discovery.Member) bool {
 		isRelevant := discovery.MayBeTitle(member.File) || previous == nil && isTracked(member.Name)
 		return !isRelevant || previous != nil && previous.Contains(entry.Source+member.Name)
 	})
 	for _, group := range groupMembers(members, maxUnsegmentedFileCount) {
-		for index, member := range group.members {
-			isThorough := index == len(group.members)/2
-			if !isThorough && !canBecomeTitle(member.Name) {
-				continue
-			}
-			found, err := search.checkMember(ctx, member, isThorough)
+		samples, err := f.selectSamples(group.members)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range samples {
+			found, err := search.checkMember(ctx, member)
 			if err != nil || found != nil && found.action == importplan.Omit {
 				return found, err
 			} else if result == nil {
@@ -184,9 +187,27 @@ func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, t
 	return result, nil
 }
 
-// checkMember consults only the receipts of the file's own ID, unless isThorough.
-func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member, isThorough bool) (result *objection, _ error) {
-	owners, err := s.listOwners(ctx, member, isThorough)
+// selectSamples returns the middle file of a series, and those that may have been imported as videos of their own.
+func (f *ownerFinder) selectSamples(series []discovery.Member) ([]discovery.Member, error) {
+	if len(series) == 1 || !canBecomeTitle(series[0].Name) {
+		return series[len(series)/2:][:1], nil
+	}
+	ids := make([]string, len(series))
+	for index, member := range series {
+		ids[index] = f.deriveFileID(member.Name)
+	}
+	lists, err := f.workspace.receipts.ListAll(ids)
+	var samples []discovery.Member
+	for index, member := range series {
+		if index == len(series)/2 || lists[ids[index]] != nil {
+			samples = append(samples, member)
+		}
+	}
+	return samples, err
+}
+
+func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) (result *objection, _ error) {
+	owners, err := s.listOwners(ctx, member)
 	if err != nil {
 		return nil, err
 	}
@@ -238,17 +259,13 @@ func (o *owner) describeTakedown(state videoState) string {
 }
 
 // listOwners prefers receipts to origins, and origins to guesses.
-func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member, isThorough bool) (owners []owner, err error) {
-	url, ids := s.entry.Source+member.Name, []string{s.deriveFileID(member.Name)}
-	if isThorough {
-		indexed, err := s.workspace.receipts.ListOwners(url)
-		if err != nil {
-			return nil, err
-		}
-		ids = slices.Concat(s.listAllIDs(member.Name), indexed)
+func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) (owners []owner, _ error) {
+	url, isKnown := s.entry.Source+member.Name, map[string]bool{}
+	indexedIDs, err := s.listIndexedIDs(url)
+	if err != nil {
+		return nil, err
 	}
-	isKnown := map[string]bool{}
-	for _, id := range ids {
+	for _, id := range slices.Concat(s.listAllIDs(member.Name), indexedIDs) {
 		list, err := s.listReceipts(id)
 		if err != nil {
 			return nil, err
@@ -262,9 +279,6 @@ func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member, i
 			owners = append(owners, owner{id: id, receipts: list, isEntry: receipt.IsEntry(url), isCertain: true, isForeign: !isOwn})
 		}
 		isKnown[id] = index >= 0 || canBecomeTitle(member.Name) && slices.ContainsFunc(list, func(r receipts.Receipt) bool { return r.Endpoint != "" })
-	}
-	if !isThorough {
-		return owners, nil
 	}
 	guesses := s.guessOwners(member)
 	for directory := range discovery.ListAncestors(member.Name) {

@@ -148,7 +148,7 @@ func (p *planner) newEntry(title *discovery.Title) *importplan.Entry {
 
 // hasSameListing reports whether a receipt has exactly this title. That of v0.6.0 has no endpoint, and may cover several.
 func (p *planner) hasSameListing(title *discovery.Title) bool {
-	list, _ := p.workspace.receipts.List(title.ID) // planTitle reports the error.
+	list, _ := p.owners.listReceipts(title.ID) // planTitle reports the error.
 	expected := p.newReceipt(p.newEntry(title))
 	return !p.Reimport && slices.ContainsFunc(list, func(receipt receipts.Receipt) bool { return receipt.Endpoint != "" && receipt.HasSameListing(expected) })
 }

@@ -72,10 +72,12 @@ func (i *importer) importTitle(ctx context.Context, flags applyFlags, entry *imp
 	if t.stored, lookupErr = t.getVideo(ctx, title.ID); lookupErr != nil && !client.HasStatus(lookupErr, http.StatusNotFound) {
 		return result, lookupErr
 	}
-	previous, others, err := i.workspace.findReceipts(title.ID, t.receipt)
+	list, err := i.workspace.receipts.List(title.ID)
 	if err != nil {
 		return result, err
-	} else if previous != nil && t.receipt.EntryURLs == nil {
+	}
+	previous, others := findReceipts(list, t.receipt)
+	if previous != nil && t.receipt.EntryURLs == nil {
 		t.receipt.EntryURLs = previous.EntryURLs
 	}
 	if !t.isReimport {

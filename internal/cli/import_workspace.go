@@ -64,19 +64,17 @@ func (w *importWorkspace) close() {
 }
 
 // findReceipts returns the video's receipt for the source of current, or nil, and those for other sources.
-func (w *importWorkspace) findReceipts(id string, current receipts.Receipt) (own *receipts.Receipt, others []receipts.Receipt, err error) {
-	if others, err = w.receipts.List(id); err != nil {
-		return nil, nil, err
-	}
+func findReceipts(list []receipts.Receipt, current receipts.Receipt) (own *receipts.Receipt, others []receipts.Receipt) {
+	others = slices.Clone(list)
 	index := slices.IndexFunc(others, current.HasSameListing)
 	if index < 0 {
 		index = slices.IndexFunc(others, current.HasSameSource)
 	}
 	if index >= 0 {
 		own = new(others[index])
-		return own, slices.DeleteFunc(others, own.HasSameListing), nil
+		return own, slices.DeleteFunc(others, own.HasSameListing)
 	}
-	return nil, others, nil
+	return nil, others
 }
 
 // stageTitle downloads a title into directory, so that it is verified before any of it is sent, and a busy cluster

@@ -159,7 +159,8 @@ func describeJSONError(err error) error {
 		if errors.Is(err, json.ErrUnknownName) {
 			return fmt.Errorf("the field %q is unknown", field)
 		}
-		return fmt.Errorf("the field %q has an invalid value, expected a %s", field, semantic.GoType)
+		expected := strings.NewReplacer("time.Time", "time in RFC 3339", "int64", "integer", "int", "integer", "[]", "list of ").Replace(fmt.Sprint(semantic.GoType))
+		return fmt.Errorf("the field %q has an invalid value, expected the type %s", field, expected)
 	}
 	return fmt.Errorf("expected a JSON object as 'vodstore import plan' writes it: %w", err)
 }

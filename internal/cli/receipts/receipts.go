@@ -116,14 +116,34 @@ func (s *Store) isOtherCluster(receipt Receipt) bool {
 }
 
 // List returns the receipts of a video, one for each source.
-func (s *Store) List(id string) (list []Receipt, err error) {
-	err = s.usePartition(id, true, func(database *bbolt.DB) error {
-		return database.View(func(transaction *bbolt.Tx) error {
-			list, err = decodeReceipts(transaction.Bucket([]byte(formatName)), id)
-			return err
-		})
-	})
-	return slices.DeleteFunc(list, s.isOtherCluster), err
+func (s *Store) List(id string) ([]Receipt, error) {
+	lists, err := s.ListAll([]string{id})
+	return lists[id], err
+}
+
+// ListAll is List for several videos. It opens each partition once, and omits the videos without receipts.
+func (s *Store) ListAll(ids []string) (map[string][]Receipt, error) {
+	lists, idsByPartition := map[string][]Receipt{}, map[uint64][]string{}
+	for _, id := range ids {
+		idsByPartition[getPartition(id)] = append(idsByPartition[getPartition(id)], id)
+	}
+	for _, ids := range idsByPartition {
+		readLists := func(transaction *bbolt.Tx) error {
+			for _, id := range ids {
+				list, err := decodeReceipts(transaction.Bucket([]byte(formatName)), id)
+				if err != nil {
+					return err
+				} else if list = slices.DeleteFunc(list, s.isOtherCluster); len(list) > 0 {
+					lists[id] = list
+				}
+			}
+			return nil
+		}
+		if err := s.usePartition(ids[0], true, func(database *bbolt.DB) error { return database.View(readLists) }); err != nil {
+			return nil, err
+		}
+	}
+	return lists, nil
 }
 
 // Put durably replaces the video's receipt for the same source.
@@ -156,10 +176,12 @@ func decodeReceipts(bucket *bbolt.Bucket, id string) (list []Receipt, err error)
 	return list, err
 }
 
+// getPartition has a seed that makes it independent of import shards, which hash the ID too.
+func getPartition(id string) uint64 { return xxh3.HashStringSeed(id, 1) % partitionCount }
+
 // usePartition does not call use for a read of a partition that was never written.
 func (s *Store) usePartition(id string, isReadOnly bool, use func(*bbolt.DB) error) error {
-	// The seed makes partitions independent of import shards, which hash the ID too.
-	index := xxh3.HashStringSeed(id, 1) % partitionCount
+	index := getPartition(id)
 	s.mutexes[index].Lock()
 	defer s.mutexes[index].Unlock()
 	path := filepath.Join(s.directory, fmt.Sprintf("%02d.db", index))
