@@ -16,9 +16,6 @@ import (
 	"github.com/sovira/vodstore/api"
 )
 
-// guardHeader makes a gateway of v0.6.0, which ignores idempotency keys, refuse a PUT or a DELETE under /v1/videos/.
-const guardHeader = "If-Unmodified-Since"
-
 // maxChallengeDelay is less than any recovery of the catalog takes. Before a later challenge, a proxy may have
 // delivered the same attempt to the lost catalog too.
 const maxChallengeDelay = 2 * time.Second
@@ -29,8 +26,7 @@ type writeState struct {
 	// uploadPaths are the write's tus uploads, by gateway.
 	uploadPaths map[string]string
 	// firstSentAt is zero until an attempt may have taken effect.
-	firstSentAt     time.Time
-	hasLostResponse bool
+	firstSentAt time.Time
 	// challenge is the last value of api.IdempotencyChallengeHeader in a response.
 	challenge string
 }
@@ -91,15 +87,8 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 			state.challenge, isNotApplied = challenge, isNotApplied && measureAge(startedAt) < maxChallengeDelay
 		}
 	}
-	if sentAt := body.endedAt.Load(); sentAt != nil && !isNotApplied {
-		if state.firstSentAt.IsZero() {
-			state.firstSentAt = *sentAt
-		}
-		// After its 503, v0.6.0 needs the repetition to make the write durable.
-		state.hasLostResponse = state.hasLostResponse || !HasStatus(err, http.StatusServiceUnavailable)
-	}
-	if HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), guardHeader) {
-		return nil, &transientError{error: newUnknownOutcomeProblem(gateway)}
+	if sentAt := body.endedAt.Load(); sentAt != nil && !isNotApplied && state.firstSentAt.IsZero() {
+		state.firstSentAt = *sentAt
 	}
 	return response, err
 }
@@ -119,9 +108,6 @@ func (s *writeState) addHeaders(call request) http.Header {
 	}
 	if s.challenge != "" {
 		header.Set(api.IdempotencyChallengeHeader, s.challenge)
-	}
-	if s.hasLostResponse && strings.HasPrefix(call.path, "/v1/videos/") {
-		header.Set(guardHeader, s.key)
 	}
 	return header
 }

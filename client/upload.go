@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -45,45 +44,13 @@ func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size
 	ctx = ensureIdempotencyKey(ctx)
 	record, err := sendAndCompare(ctx, source, size, func(declaredDigest string, record *api.Video) error {
 		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-			sendSource := func() error {
-				return c.putVideo(ctx, gateway, id, request{header: http.Header{api.DigestHeader: {declaredDigest}}, body: io.NewSectionReader(source, 0, size), size: size}, options, record)
-			}
-			err := sendSource()
-			if isRefusedByGuard(err) && c.isUploadAbsent(ctx, gateway, id, declaredDigest, options.Precondition) {
-				getWriteState(ctx).hasLostResponse = false
-				err = sendSource()
-			}
-			return err
+			return c.putVideo(ctx, gateway, id, request{header: http.Header{api.DigestHeader: {declaredDigest}}, body: io.NewSectionReader(source, 0, size), size: size}, options, record)
 		})
 	})
-	if isRefusedByGuard(err) { // A later call would be refused too.
-		err = errors.Unwrap(err)
-	}
 	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err
-}
-
-// isRefusedByGuard reports whether a gateway of v0.6.0 has refused a repetition because of guardHeader.
-func isRefusedByGuard(err error) bool { return IsTransient(err) && IsOutcomeUnknown(err) }
-
-// isUploadAbsent reports whether lookups show that no attempt of an upload was committed: id has never
-// existed, or it still has the required version and no retained one with the upload's content.
-func (c *Client) isUploadAbsent(ctx context.Context, gateway, id, declaredDigest string, precondition Precondition) bool {
-	lookup := request{method: http.MethodGet, path: "/v1/videos/" + id}
-	if precondition.IfVersion == "" {
-		problem, found := errors.AsType[*api.Problem](c.sendAndDecode(ctx, gateway, lookup, nil))
-		return found && problem.Status == http.StatusNotFound && !problem.Deleted
-	}
-	var list api.VersionList
-	if lookup.path += "/versions"; c.sendAndDecode(ctx, gateway, lookup, &list) != nil || len(list.Versions) == 0 || list.Versions[0].Version != precondition.IfVersion {
-		return false
-	}
-	return !slices.ContainsFunc(list.Versions[1:], func(retained api.Version) bool {
-		sum, err := hex.DecodeString(retained.SHA256)
-		return err != nil || api.FormatDigest(sum) == declaredDigest
-	})
 }
 
 // mayHaveCommittedWithoutReceipt reports whether a conditional upload may have been refused because of its own earlier attempt.
@@ -111,8 +78,7 @@ func (c *Client) findEarlierCommit(ctx context.Context, id string, source io.Rea
 	return record, nil
 }
 
-// sendAndCompare hashes source, and calls send to upload it and fill in the record. It compares the
-// record too, because a gateway of v0.6.0 ignores the declared digest.
+// sendAndCompare hashes source, and calls send to upload it and fill in the record, which must have that hash.
 func sendAndCompare(ctx context.Context, source io.ReaderAt, size int64, send func(declaredDigest string, record *api.Video) error) (*api.Video, error) {
 	sum, err := digest.Compute(ctx, source, size)
 	if err != nil {

@@ -91,20 +91,6 @@ func TestRetryAfterADelayedChallengeHasAnAge(t *testing.T) {
 	require.NotEmpty(t, retry.Get(api.IdempotencyAgeHeader))
 }
 
-func TestGatewayWithoutReceiptsDoesNotRepeatADelete(t *testing.T) {
-	var deleteCount atomic.Int32
-	connection := startClient(t, client.Config{RetryTimeout: time.Second}, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Header.Get("If-Unmodified-Since") != "" {
-			api.NewProblem(http.StatusBadRequest, "DELETE does not support the header If-Unmodified-Since: use If-Match with the version").Write(writer)
-		} else if request.Method == http.MethodDelete && deleteCount.Add(1) == 1 {
-			panic(http.ErrAbortHandler)
-		}
-	})
-	require.NoError(t, connection.DrainNode(t.Context(), "storage-0")) // net/http repeats only on a reused connection.
-	require.True(t, client.IsOutcomeUnknown(connection.DeleteVideo(t.Context(), "clip")))
-	require.EqualValues(t, 1, deleteCount.Load())
-}
-
 func TestEarlierCommitOnAGatewayWithoutReceiptsIsConfirmed(t *testing.T) {
 	data := generateBytes(100)
 	var isConfirmed atomic.Bool

@@ -1,7 +1,5 @@
 # grown_file_leaves_truncated_video
 
-Open, for a file that grows between the last poll that can prevent the commit and the response.
-
 **Found by** a model-run check of earlier fixes.
 
 **Symptom.** A file grows after its last byte was sent. `upload` fails, but the version with the earlier content stays.
@@ -19,3 +17,10 @@ The abort of a `PUT` has no effect behind a proxy that keeps its upstream reques
 `a3eeaa7` deleted the video, on condition that its only version was the uploaded one. That [deleted a video](changed_file_undoes_confirmed_upload.md) that a second `upload` had confirmed.
 No check ends the race, because the file can grow just after the last one. The version is a state that the file had, so the command could succeed, but a script would then take it for the whole file and might remove that.
 No undo can be safe while clients of v0.6.0 exist: their `upload` reports "already stored" after one `GET`, which leaves no state for a precondition. In a trial, deleting the new video lost such a confirmed upload.
+
+## Final fix
+
+The exit status now tells whether the file was stored. A change before the last byte is sent fails without a commit. After that the command succeeds, and warns that it stored the earlier bytes.
+A retry after a lost response sends the last byte again although the file has changed; otherwise it would fail a committed upload. The polling and the termination of tus uploads are gone.
+
+**Test.** `TestAccess/GrowingFile`. **Cost.** A script that removes a file after its upload must know that its writer had finished, as it always had to for a change just after the response.

@@ -11,3 +11,6 @@
 **Test.** `TestDownloadChecksEveryWholeObjectChecksum`.
 
 **Cost.** None.
+
+**Composite checksums** were still unchecked: through a proxy that flipped one bit, v0.7.0 stored two corrupt 58 MB objects that `aws s3 cp` had written to MinIO. The download now asks for the size of part 1, assumes equal parts,
+and asks for all sizes after a mismatch. The multipart ETag is not compared, because a server may make it opaque, and a mismatch would then refuse a valid bucket. `TestCompositeChecksumIsVerified` covers it.

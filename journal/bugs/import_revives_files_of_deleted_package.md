@@ -1,7 +1,5 @@
 # import_revives_files_of_deleted_package
 
-Open. In a directory of several titles, a variant that is not named after its playlist still returns if the work directory is lost, or if only v0.6.0 has seen that playlist. Without the work directory, so does a video file whose playlists have all left.
-
 **Found by** a model-run check of the clients.
 
 **Symptom.** A package was imported and then deleted or replaced, and its `master.m3u8` left the bucket. The next import stored each variant as a new video.
@@ -23,3 +21,10 @@ Extending a receipt of v0.6.0 to all older titles of its directory would omit th
 A narrower rule was built: fail an older playlist beside a deleted title of v0.6.0 whose own playlist has left the bucket. It stopped the variant, but also failed an unrelated episode that the earlier import had not covered.
 The two cases have the same bucket and the same deleted ID, and their receipts differ only in hashes of objects that are gone, so no rule separates them.
 For a later loss of the work directory, the cluster's record of a delete would need the hashes of the members, which was not built.
+
+## Final fix
+
+The catalog keeps an [origin](../import-plan.md#where-membership-is-recorded) for each package whose files do not follow from its ID, and a deleted directory's ID holds back video files too. Segments are compared by series.
+
+**Test.** `TestAccess/Import/WithdrawnVariants`, `TestImportOmitsDeletedVideoInNewTitle`. **Cost.** One catalog key for each such package.
+A package that v0.7.0 imported has no origin until the next import skips it. If it was deleted before, and the work directory is lost too, only names protect its variants.

@@ -19,3 +19,10 @@ The bug is open for a tar archive that is sent over HTTP or through a pipe, if i
 A gateway of v0.6.0 still chooses `master-old.m3u8`.
 
 **What failed** Rejected without a trial: preferring every media playlist that is nearer to the root. It would play a stray `preview.m3u8` instead of `hls/master.m3u8`.
+
+## Final fix
+
+The gateway compares its choice with each valid title that is at least as near to the root, and answers 422 with the candidates unless shared segments, names or durations decide. `entry` names one.
+The command calls the same function before its transfer, instead of a second implementation.
+
+**Test.** `TestAmbiguousEntryIsRefusedUnlessItIsNamed`, `TestUnambiguousEntryNeedsNoName`, `TestAccess/Import/AmbiguousEntry`. **Cost.** `--force` no longer serves an arbitrary title, and `a.m3u8` beside `b.m3u8` needs `entry` even if both are encodings of one film.

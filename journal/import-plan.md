@@ -1,0 +1,51 @@
+# Import plans
+
+## Problem
+
+`import` grouped keys, derived IDs and transferred titles in one pass. Five open bugs came from that: a dry run differed from the real run, a title could get a second ID that a takedown missed,
+the files of a deleted package came back without the work directory, and a package that was still being written was stored in pieces. Each earlier patch had added a guess.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Format | CSV with a row for each key. Sorting or truncating it splits a title silently, and spreadsheets change sizes and ETags. | JSON Lines, with a whole title and the version in each line. Unknown fields are errors, so an older release never drops what a later one added. |
+| Collisions | Streaming into the transfer, where the first key wins by a race. A map of 40 million IDs. | The plan is written to a file first, and a sorted list of 8-byte hashes finds the shared IDs. The first upload waits for the whole listing. |
+| A playlist whose derived ID changes | Storing it again, with checks of its other IDs. No commit can have a condition on another shard. | It keeps its first ID. The alias checks, and the emulation of v0.6.0's grouping, are gone. |
+| A new title that contains stored videos | `review`. It was built first, and is simpler: no file is ever stored twice. But 8 of 18 orders of real writers then ended with a blocked package. | Store it, report the parts as `superseded`, and check them before and after the commit. |
+| Receipts of v0.6.0 | Downloading the stored archive to identify its playlist. | They prove a skip or a delete, and allow no replacement. |
+
+## Where membership is recorded
+
+| Option | Outcome |
+| --- | --- |
+| Hashes in the deletion record | A delete would have to read the manifest, which lacks the keys, and a new title could not find the record without a scan. |
+| List the deletions that no current title explains | It needs no new state, but any deleted upload makes every new title at the top of a bucket ambiguous. |
+| A catalog key for each playlist | About 13 keys for each package, beside one record. |
+| **One origin for each package whose files do not follow from its ID** | Chosen. It is filed under the package's directory, so a plan reads each directory once. A package with a generic playlist in its own directory, and a single file, need none. |
+
+An origin is written before the commit and never expires. It has no marker: after a rebuild without a backup, the receipts remain, and without both, the names.
+
+## Packages in progress
+
+Nine outputs of ffmpeg and Shaka Packager were written to MinIO in two orders, by name and by time, with an import after each object.
+
+| Design | Orders, of 18, in which a rendition or segment became a video |
+| --- | --- |
+| v0.7.0, dry runs, an object every 2 s | 12 |
+| Names and timestamps only, real imports | 8 |
+| Also waiting until the directory is quiet for 10 s, dry runs, an object every 2 s | 0; 3 still listed init segments, which a gateway refuses, and which are now recognized by name |
+
+My guess that names would suffice was wrong: `english.m3u8`, `0/index.m3u8` and `v1/index.m3u8` are renditions here and titles elsewhere. Names remain for a writer that has crashed, which no wait detects.
+Refusing every media playlist without a multivariant one would be exact, but that is ffmpeg's default output. A minimum age was rejected too: a rendition of a long film is minutes old before its siblings are complete, and
+every fresh title would fail once. The clock only delays a decision here, and a wrong clock costs that protection.
+
+In four orders an early import stores the whole title from its MPD or multivariant playlist, before the other one is complete. `--replace` completes it.
+
+## Scale
+
+`import plan` against a generated listing, on 6 cores that other tests saturated, one run each:
+
+SCALE
+
+At first, 100,000 files took 35 s and 100 packages 13 s of CPU, mostly to open a receipt partition for each segment and directory. Caching and one open for each partition gave 14 s and 6 s.
