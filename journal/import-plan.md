@@ -46,6 +46,18 @@ In four orders an early import stores the whole title from its MPD or multivaria
 
 `import plan` against a generated listing, on 6 cores that other tests saturated, one run each:
 
-SCALE
+| Source | Time | CPU | Peak memory | Plan |
+| --- | --- | --- | --- | --- |
+| 100,000 files | 14 s | 25 s | 78 MB | 26 MB |
+| 2 million files | 349 s | 431 s | 123 MB | 537 MB |
+| 4,000 packages, 4 million keys | 266 s | 210 s | 164 MB | 508 MB |
+
+Extrapolated, not run: 40 million files take 2 hours, 1 GB of memory and 11 GB of disk on one machine.
 
 At first, 100,000 files took 35 s and 100 packages 13 s of CPU, mostly to open a receipt partition for each segment and directory. Caching and one open for each partition gave 14 s and 6 s.
+
+## Found by a model-run review
+
+- A saved plan stored a title that a later import had stored, and an operator deleted, under another ID. Applying now repeats the search for owners, without the guesses by name, and only to omit.
+- Names refused old, complete titles for good, such as `news/20-00.ts` and `intro/720p/index.m3u8`. Those names now count for 24 hours.
+- An MPD of another title was served beside the playlist, and a longer title one level deeper was no candidate.

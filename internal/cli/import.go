@@ -14,6 +14,7 @@ import (
 
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/importplan"
+	"github.com/sovira/vodstore/internal/cli/lookupcache"
 	"github.com/sovira/vodstore/internal/cli/s3source"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -145,13 +146,14 @@ type importer struct {
 	workspace *importWorkspace
 	display   *progress
 	plan      *importplan.Plan
+	origins   lookupcache.Cache[originIndex]
 	// isPlanWhole means that the plan has the entries of the other shards too.
 	isPlanWhole bool
 }
 
 // startImporter takes an empty source for a saved plan. Runs with different purposes may share a source.
 func startImporter(ctx context.Context, connection *client.Client, flags *importFlags, source, purpose string) (i *importer, err error) {
-	i = &importer{importFlags: flags, client: connection}
+	i = &importer{importFlags: flags, client: connection, origins: lookupcache.New[originIndex]()}
 	if i.bucket, err = s3source.Open(cmp.Or(source, "s3://plan"), flags.S3); err != nil {
 		return nil, err
 	}

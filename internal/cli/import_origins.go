@@ -82,13 +82,17 @@ func isRenamed(entry *importplan.Entry) bool {
 	return entry.SourceName != "" && entry.ID != video.DeriveID(entry.Prefix, entry.SourceName, false) && entry.ID != video.DeriveID(entry.Prefix, entry.SourceName, true)
 }
 
+func (t *titleImport) newIDDeriver() idDeriver {
+	keepsExtension := canBecomeTitle(t.entry.Name) && t.entry.ID == video.DeriveID(t.entry.Prefix, t.entry.SourceName, true)
+	return idDeriver{t.entry.Prefix, path.Base(t.entry.Source), keepsExtension}
+}
+
 // indexMembers lets later plans find the title's receipt from each file. A mapped title is explicit, and needs no index.
 func (t *titleImport) indexMembers() error {
 	if t.entry.SourceName == "" || t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint {
 		return nil
 	}
-	deriver := idDeriver{t.entry.Prefix, path.Base(t.entry.Source), t.entry.ID == video.DeriveID(t.entry.Prefix, t.entry.SourceName, true)}
-	names := t.title.ListOtherNames()
+	deriver, names := t.newIDDeriver(), t.title.ListOtherNames()
 	var urls []string
 	if t.receipt.IsRenamed {
 		urls, names = []string{t.receipt.SourceURL}, nil

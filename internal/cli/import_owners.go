@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 
@@ -44,21 +43,22 @@ type originIndex struct {
 	byFile map[string][]*api.Origin
 }
 
-// ownerFinder finds the videos in which earlier imports have stored a file. A plan stores no title under a
-// second ID, so a takedown of its one video holds whenever it happens.
+// ownerFinder finds the videos in which earlier imports have stored a file. It caches their states.
 type ownerFinder struct {
 	*importer
 	idDeriver
-	states     lookupcache.Cache[videoState]
-	origins    lookupcache.Cache[originIndex]
-	receipts   lookupcache.Cache[[]receipts.Receipt]
-	indexedIDs lookupcache.Cache[[]string]
+	source string
+	// omitsGuesses limits the search to receipts and origins.
+	omitsGuesses bool
+	states       lookupcache.Cache[videoState]
+	receipts     lookupcache.Cache[[]receipts.Receipt]
+	indexedIDs   lookupcache.Cache[[]string]
 }
 
-func newOwnerFinder(i *importer, flags *planFlags) *ownerFinder {
+func newOwnerFinder(i *importer, source string, deriver idDeriver) *ownerFinder {
 	return &ownerFinder{
-		i, idDeriver{flags.Prefix, path.Base(flags.Source), flags.KeepExtension},
-		lookupcache.New[videoState](), lookupcache.New[originIndex](), lookupcache.New[[]receipts.Receipt](), lookupcache.New[[]string](),
+		importer: i, idDeriver: deriver, source: source,
+		states: lookupcache.New[videoState](), receipts: lookupcache.New[[]receipts.Receipt](), indexedIDs: lookupcache.New[[]string](),
 	}
 }
 
@@ -74,9 +74,9 @@ func (f *ownerFinder) getState(ctx context.Context, id string) (videoState, erro
 
 // getOrigins omits the imports of the same files with another --prefix or source.
 func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originIndex, error) {
-	return f.origins.GetOrLoad(directory, func() (originIndex, error) {
+	return f.origins.GetOrLoad(fmt.Sprintf("%q %q %v", f.source, directory, f.idDeriver), func() (originIndex, error) {
 		var origins []api.Origin
-		url := f.bucket.FormatURL(directory)
+		url := f.source + directory
 		err := f.retryWhileBusy(ctx, url, func() (err error) {
 			origins, err = f.client.ListOrigins(ctx, url)
 			return err
@@ -213,7 +213,7 @@ func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) 
 	}
 	isPlaylist := discovery.IsPlaylist(member.Name)
 	isEntry := s.playlistCount == 0 || isPlaylist && slices.Contains(s.entry.EntryNames, trimExtension(member.Name))
-	isServed := s.playlistCount == 0 || member.IsReferenced
+	isServed := s.playlistCount == 0 || isPlaylist || member.IsReferenced
 	for _, owner := range owners {
 		if !isServed && !owner.isEntry && !owner.isGuess {
 			continue
@@ -244,7 +244,7 @@ func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) 
 }
 
 func newOmission(member discovery.Member, id, takedown string) *objection {
-	return &objection{importplan.Omit, fmt.Sprintf("%q is a file of video %q, which was %s; %s", member.Name, id, takedown, reviewAdvice)}
+	return &objection{importplan.Omit, fmt.Sprintf("%q is a file of video %q, which was %s; to store it, set its action to reimport in a plan", member.Name, id, takedown)}
 }
 
 // describeTakedown returns "" unless the video was deleted or changed after its import.
@@ -300,7 +300,7 @@ func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) (
 
 // guessOwners returns the videos that have no origin even if they contain the file. Each costs a lookup.
 func (s *ownerSearch) guessOwners(member discovery.Member) (owners []owner) {
-	if !canBecomeTitle(member.Name) {
+	if s.omitsGuesses || !canBecomeTitle(member.Name) {
 		return nil
 	}
 	owners = append(owners, owner{id: s.deriveFileID(member.Name), isEntry: true, isGuess: true})

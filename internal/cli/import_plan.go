@@ -62,7 +62,7 @@ type planner struct {
 
 // derivePlan fills i.plan.
 func (i *importer) derivePlan(ctx context.Context, flags *planFlags) (err error) {
-	p := &planner{importer: i, planFlags: flags, owners: newOwnerFinder(i, flags)}
+	p := &planner{importer: i, planFlags: flags, owners: newOwnerFinder(i, i.bucket.FormatURL(""), idDeriver{flags.Prefix, path.Base(flags.Source), flags.KeepExtension})}
 	options, _ := flags.parseOptions() // Validate has checked them.
 	if options.Mapping, err = p.loadMapping(); err != nil {
 		return fmt.Errorf("--mapping %s: %w", flags.Mapping, err)
@@ -209,23 +209,26 @@ func (p *planner) planTitle(ctx context.Context, entry *importplan.Entry, title 
 	return nil
 }
 
-// printPlan succeeds even if some entries need a review, so that it can begin a pipeline.
+// printPlan fails after its output if the plan lacks a directory, but not for a title that needs a review.
 func (i *importer) printPlan(ctx context.Context) error {
 	output, counts := bufio.NewWriter(os.Stdout), map[importplan.Action]int{}
 	var size int64
+	unlistedCount := 0
 	err := i.visitOwnEntries(ctx, func(entry *importplan.Entry) error {
 		switch counts[entry.Action]++; entry.Action {
 		case importplan.Import, importplan.Reimport:
 			size += entry.GetTitle().GetSize()
 		case importplan.Review, importplan.Fail:
 			printReason(i.display, string(entry.Action), entry.Source+entry.Name, entry.Reason)
+			if entry.ID == "" {
+				unlistedCount++
+			}
 		}
 		return importplan.WriteEntry(output, entry)
 	})
 	if err = cmp.Or(err, output.Flush()); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(i.display.stderr, "plan: %d to import (%s), %d to review, %d failed, %d omitted, %d ignored\n", counts[importplan.Import]+counts[importplan.Reimport],
-		formatBytes(size), counts[importplan.Review], counts[importplan.Fail], counts[importplan.Omit], counts[importplan.Ignore])
-	return err
+	return printSummary(i.display.stderr, unlistedCount, fmt.Sprintf("plan: %d to import or compare (%s), %d to review, %d failed, %d omitted, %d ignored",
+		counts[importplan.Import]+counts[importplan.Reimport], formatBytes(size), counts[importplan.Review], counts[importplan.Fail], counts[importplan.Omit], counts[importplan.Ignore]))
 }

@@ -27,7 +27,7 @@ const (
 	changedVideoReason   = "its video was changed after an earlier import; pass --reimport and --replace to store it again"
 )
 
-// titleImport applies one entry of a plan. It decides by content and receipts, never by names or clocks.
+// titleImport applies one entry of a plan. It decides by content, receipts and origins, never by names or clocks.
 type titleImport struct {
 	*importer
 	applyFlags
@@ -89,7 +89,11 @@ func (i *importer) importTitle(ctx context.Context, flags applyFlags, entry *imp
 	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
 		t.receipt.HasOrigin = t.previous.HasOrigin
 		return t.keepVideo(ctx, t.previous.SHA256)
-	case t.DryRun:
+	}
+	if reason, err := t.checkOwners(ctx); reason != "" || err != nil {
+		return importResult{Status: statusOmitted, Reason: reason}, err
+	}
+	if t.DryRun {
 		return t.predictResult()
 	}
 	return t.transferTitle(ctx)

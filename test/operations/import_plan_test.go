@@ -98,6 +98,21 @@ func testStalePlan(bucket *importFixture) {
 	bucket.requireSuccess(bucket.t, "delete", "stale-deleted")
 	require.Contains(bucket.t, bucket.applyPlan(1, "1 uploaded, 0 already stored, 1 failed; 1 omitted", plan).stderr, "the object has changed")
 	require.Equal(bucket.t, []string{"same"}, bucket.listIDs())
+
+	bucket.putEpisode("show", "ep1")
+	plan = bucket.derivePlan()
+	bucket.putEpisode("show", "ep2")
+	bucket.applyPlan(0, "4 uploaded", editPlan(bucket.derivePlan(), "later.mp4", `"stale-later"`, `"stale-renamed"`))
+	bucket.requireSuccess(bucket.t, "delete", "stale-show-ep1", "stale-renamed")
+	bucket.applyPlan(0, "0 uploaded, 2 already stored, 0 failed; 3 omitted", plan)
+
+	bucket.putEpisode("merged", "main")
+	plan = bucket.derivePlan("--exclude=show")
+	bucket.putEpisode("merged", "other")
+	bucket.putObject("library/merged/film.m3u8", []byte(formatMultivariantOf("main")))
+	bucket.runImport(0, "2 uploaded")
+	bucket.requireSuccess(bucket.t, "delete", "stale-merged-film")
+	bucket.applyPlan(0, `"merged/main.m3u8" is a file of video "stale-merged-film"`, plan)
 }
 
 func testShardedPlan(bucket *importFixture) {

@@ -27,6 +27,7 @@ const (
 	minSegmentSeconds, maxSegmentSeconds = 0.4, 30
 	// maxSegmentDistance is the largest difference of two numbers whose files are compared.
 	maxSegmentDistance = 100
+	maxSegmentBytes    = 64 << 20
 	maxInitBytes       = 16 << 10
 	qualityExpression  = `(?:\d{3,4}p\d*|\d{3,4}x\d{3,4}|\d{2,}k(?:bps)?|lo|low|mid|medium|hi|high|[sh]d|[uf]hd)`
 	audioExpression    = `(?:audio|aac|e?ac3)(?:[-_=]?\d+k?|[-_=][a-z]{2,3}|[-_=]only|[-_=]stereo)*`
@@ -35,6 +36,7 @@ const (
 var (
 	renditionPattern = regexp.MustCompile(`(?i)^(?:(?:(?:video|stream|hls|h26[45]|avc|hevc|av1|vp9)[-_]?)?` + qualityExpression + `(?:[-_]` + qualityExpression + `)?|` + audioExpression +
 		`|v?0|(?:r|vs|stream|media|variant|rendition)[-_]?\d|chunklist.*|media-\d)$`)
+	audioPattern         = regexp.MustCompile(`(?i)^` + audioExpression + `$`)
 	audioSuffixPattern   = regexp.MustCompile(`(?i)[-_.]` + audioExpression + `$`)
 	qualitySuffixPattern = regexp.MustCompile(`(?i)[-_.](?:video|` + qualityExpression + `)$`)
 	// packagerNamePattern matches the stems that packagers give to segments, and firstNumberPattern that of any first segment.
@@ -73,19 +75,20 @@ func (p *presentation) hasOnlyMediaPlaylists() bool {
 }
 
 // findRenditions returns an error for each presentation that is only a media playlist with the name of a rendition.
-func findRenditions(presentations []*presentation, treeDirectory string) map[*presentation]error {
+func findRenditions(presentations []*presentation, t *tree) map[*presentation]error {
 	errs, byTitleName := map[*presentation]error{}, map[string][]*presentation{}
 	for _, p := range presentations {
 		if !p.hasOnlyMediaPlaylists() {
 			continue
 		}
-		stem := trimExtension(treeDirectory + p.entries[0].path)
+		stem := trimExtension(t.directory + p.entries[0].path)
 		name := path.Base(stem)
 		if isGenericName(name) && !renditionPattern.MatchString(name) {
 			name = path.Base(path.Dir(stem))
 		}
-		if renditionPattern.MatchString(name) || audioSuffixPattern.MatchString(path.Base(stem)) {
-			errs[p] = newIncompleteError("no playlist references the media playlist %q, which is named like a rendition", treeDirectory+p.entries[0].path)
+		// An old title with one of the other names is more likely complete than the remainder of a crashed writer.
+		if audioPattern.MatchString(name) || isRecent(t.files[p.entries[0].path]) && (renditionPattern.MatchString(name) || audioSuffixPattern.MatchString(path.Base(stem))) {
+			errs[p] = newIncompleteError("no playlist references the media playlist %q, which is named like a rendition", t.directory+p.entries[0].path)
 		} else if titleName := qualitySuffixPattern.ReplaceAllString(stem, ""); titleName != stem {
 			byTitleName[titleName] = append(byTitleName[titleName], p)
 		}
@@ -93,7 +96,7 @@ func findRenditions(presentations []*presentation, treeDirectory string) map[*pr
 	for _, group := range byTitleName {
 		for _, p := range group {
 			if len(group) > 1 {
-				errs[p] = newIncompleteError("the media playlists %q and %q are named like its renditions", treeDirectory+group[0].entries[0].path, treeDirectory+group[1].entries[0].path)
+				errs[p] = newIncompleteError("the media playlists %q and %q are named like its renditions", t.directory+group[0].entries[0].path, t.directory+group[1].entries[0].path)
 			}
 		}
 	}
@@ -130,7 +133,7 @@ func (s seriesSet) addFile(file File) {
 // checkSeparate fails if the files seem to be the segments of one stream.
 func (s *segmentSeries) checkSeparate(ctx context.Context, source Source) error {
 	if len(s.first) == 1 || s.numbers[1]-s.numbers[0] > maxSegmentDistance {
-		if firstNumberPattern.MatchString(trimExtension(path.Base(s.first[0].Name))) {
+		if isRecent(s.first[0]) && s.first[0].Size <= maxSegmentBytes && firstNumberPattern.MatchString(trimExtension(path.Base(s.first[0].Name))) {
 			return newSegmentNameError(s.first[0])
 		}
 		return nil

@@ -2,8 +2,10 @@ package discovery
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,9 +23,9 @@ func formatTransportStream(seconds int) string {
 	return stream
 }
 
-// listAcceptedNames returns the titles that an import would store.
-func listAcceptedNames(t *testing.T, source Source, options Options) (names []string) {
-	titles, _ := collectWalk(source, options)
+// listAcceptedNames returns the titles that an import would store from files of this age.
+func listAcceptedNames(t *testing.T, source memorySource, age time.Duration, options Options) (names []string) {
+	titles, _ := collectWalk(timedSource{memorySource: source, start: time.Now().Add(-age)}, options)
 	for _, title := range titles {
 		if title.Err != nil {
 			continue
@@ -71,10 +73,10 @@ func TestNoPartOfAPackageInProgressIsATitle(t *testing.T) {
 	} {
 		source := memorySource{}
 		for ; len(writes) > 0; writes = writes[2:] {
-			require.Empty(t, listAcceptedNames(t, source, Options{}), "%s: %v", writer, maps.Keys(source))
+			require.Empty(t, listAcceptedNames(t, source, time.Hour, Options{}), "%s: %v", writer, slices.Collect(maps.Keys(source)))
 			source["episode/"+writes[0]] = writes[1]
 		}
-		require.Equal(t, []string{"episode/"}, listAcceptedNames(t, source, Options{}), writer)
+		require.Equal(t, []string{"episode/"}, listAcceptedNames(t, source, time.Hour, Options{}), writer)
 	}
 }
 
@@ -86,10 +88,17 @@ func TestOrdinaryTitlesAreComplete(t *testing.T) {
 	for _, name := range strings.Fields("b/index c/video d/film_1080p video1/index 7/index rocky_720p/index f/audiobook hd/film g/hls/master h/audio-engineering i/sky-high") {
 		source[name+".m3u8"], source[name+"0.ts"] = formatMedia(name[strings.LastIndex(name, "/")+1:]+"0.ts"), formatTransportStream(1)
 	}
-	require.Len(t, listAcceptedNames(t, source, Options{}), 20)
+	require.Len(t, listAcceptedNames(t, source, time.Hour, Options{}), 20)
+
+	source = memorySource{"news/20-00.ts": "x", "cam/clip001.ts": "x"}
+	for _, directory := range strings.Fields("intro/720p/ lessons/0/ episode/audio/") {
+		source[directory+"index.m3u8"], source[directory+"0.ts"] = formatMedia("0.ts"), "x"
+	}
+	require.Empty(t, listAcceptedNames(t, source, time.Hour, Options{}))
+	require.ElementsMatch(t, strings.Fields("news/20-00.ts cam/clip001.ts intro/720p/ lessons/0/"), listAcceptedNames(t, source, 25*time.Hour, Options{}))
 
 	source = memorySource{"podcast/audio.m3u8": formatMedia("0.ts"), "podcast/0.ts": "x", "0.ts": "x"}
-	require.Equal(t, []string{"podcast/"}, listAcceptedNames(t, source, Options{Complete: parsePatterns(t, "podcast")}))
+	require.Equal(t, []string{"podcast/"}, listAcceptedNames(t, source, time.Hour, Options{Complete: parsePatterns(t, "podcast")}))
 }
 
 func TestGapNeedsNoFile(t *testing.T) {

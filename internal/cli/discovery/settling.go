@@ -18,6 +18,8 @@ const (
 	maxPackagePlaylistCount, maxPackageFileCount = 32, 100_000
 )
 
+func isRecent(file File) bool { return time.Since(file.ModifiedAt) < maxWriteDuration }
+
 // directoryState summarizes the listing of a directory that may be one package.
 type directoryState struct {
 	newest    File
@@ -65,7 +67,7 @@ func (w *walker) observeWrites(ctx context.Context, directory string) (playlists
 // checkSettled fails while a writer is active in the directory that a package with this title as a part would have.
 // t is the tree in which the walk has found the title, or nil.
 func (w *walker) checkSettled(ctx context.Context, title *Title, t *tree) error {
-	if !slices.ContainsFunc(title.Members, func(member Member) bool { return time.Since(member.ModifiedAt) < maxWriteDuration }) {
+	if !slices.ContainsFunc(title.Members, func(member Member) bool { return isRecent(member.File) }) {
 		return nil
 	}
 	ownDirectory := getDirectory(title.Name)

@@ -164,7 +164,7 @@ func (w *walker) belongsToPackage(d *division, filePath string) bool {
 func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet) {
 	presentations := findPresentations(t, documents, w.RootName)
 	w.keepImportedNames(t, presentations)
-	d, renditionErrors, series, shardKey := newDivision(presentations, documents), findRenditions(presentations, t.directory), seriesSet{}, w.deriveID(t.directory)
+	d, renditionErrors, series, shardKey := newDivision(presentations, documents), findRenditions(presentations, t), seriesSet{}, w.deriveID(t.directory)
 	for _, member := range t.members {
 		if d.referrers[member.Path] == nil {
 			series.addFile(member.File)

@@ -118,6 +118,7 @@ func TestAmbiguousEntryIsRefusedUnlessItIsNamed(t *testing.T) {
 		"index.m3u8:10 +trailer/master.m3u8:10", "film.m3u8:10 +trailer/master.m3u8:4", "index.m3u8:4 +extras/master.m3u8:10",
 		"+master.m3u8:10 +backup.m3u8:10", "+ep1.m3u8:10 +ep2.m3u8:10", "+a/master.m3u8:10 +b/master.m3u8:10",
 		"index.m3u8:10 +trailer.m3u8:4", "film.m3u8:10 +trailer.m3u8:4", "ep1.m3u8:10 ep2.m3u8:10",
+		"+trailer/master.m3u8:4 +feature/hls/master.m3u8:10", "+trailer.m3u8:4 +feature/master.m3u8:10",
 	} {
 		archive := buildTitles(titles)
 		_, refusal := openBytes(archive)
@@ -140,6 +141,20 @@ func TestUnambiguousEntryNeedsNoName(t *testing.T) {
 		asset, err := openBytes(buildTitles(titles))
 		require.NoError(t, err, titles)
 		require.Contains(t, storeAsset(t, asset).Package.Multivariant, "title0.m3u8", titles)
+	}
+}
+
+func TestMPDOfAnotherDurationIsAnotherTitle(t *testing.T) {
+	for seconds, expectedMPD := range map[string]string{"20": "a.mpd", "60": "", "4": "ambiguous"} {
+		files := listSegmentFiles(0, 5, 5, 5, 5)
+		files["a.mpd"] = formatPeriod(formatSet("a", `mimeType="audio/mp4"`, "", nominalTemplate))
+		files["0.ts"], files["index.m3u8"] = "x", "#EXTM3U\n#EXTINF:"+seconds+",\n0.ts\n#EXT-X-ENDLIST\n"
+		if asset, err := openBytes(buildArchive(files)); expectedMPD == "ambiguous" {
+			require.ErrorContains(t, err, `"a.mpd" (20 s)`)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, expectedMPD, storeAsset(t, asset).Package.MPDPath)
+		}
 	}
 }
 

@@ -50,18 +50,24 @@ func (f *File) getTitleDirectory() string {
 	return directory
 }
 
+func (t *title) sharesSegment(other *title) bool {
+	return slices.ContainsFunc(other.mainSegments, func(segment string) bool {
+		return slices.Contains(t.mainSegments, segment) || slices.Contains(t.otherSegments, segment)
+	})
+}
+
 // precedes reports whether t, which is the entry by its depth and name, is certainly meant instead of other.
 func (t *title) precedes(other *title) bool {
-	excessSeconds := other.seconds - t.seconds
-	hasEqualDuration := math.Abs(excessSeconds) <= toleratedDurationSeconds
-	isBeside := t.file.getTitleDirectory() == other.file.getTitleDirectory()
+	excessSeconds, directory := other.seconds-t.seconds, t.file.getTitleDirectory()
+	hasEqualDuration, isBeside := math.Abs(excessSeconds) <= toleratedDurationSeconds, directory == other.file.getTitleDirectory()
 	switch {
-	case slices.ContainsFunc(other.mainSegments, func(segment string) bool {
-		return slices.Contains(t.mainSegments, segment) || slices.Contains(t.otherSegments, segment)
-	}):
+	case t.sharesSegment(other):
 		return true
-	case other.file.HasExtension(".mpd") != t.file.HasExtension(".mpd"): // Both are served.
-		return hasEqualDuration || t.file.hasEntryName() || t.file.getStem() == other.file.getStem()
+	case other.file.GetDepth() > t.file.GetDepth():
+		isBelow := directory == "." || strings.HasPrefix(other.file.Path, directory+"/")
+		return excessSeconds <= toleratedDurationSeconds || isBelow && t.file.hasEntryName()
+	case other.file.HasExtension(".mpd") != t.file.HasExtension(".mpd"):
+		return hasEqualDuration || excessSeconds < 0 && (t.file.hasEntryName() || t.file.getStem() == other.file.getStem())
 	case other.file.hasEntryName():
 		return isBeside && hasEqualDuration && t.file.hasEntryName()
 	case isBeside && t.file.hasEntryName():
@@ -72,13 +78,13 @@ func (t *title) precedes(other *title) bool {
 	return other.isMediaPlaylist && !t.isMediaPlaylist && excessSeconds <= toleratedDurationSeconds // It is an unused rendition.
 }
 
-// checkAmbiguity fails if another title, which is at least as near to the root as entry, may be the one that is meant.
+// checkAmbiguity fails if another title may be the one that is meant.
 func (v *validator) checkAmbiguity(entry *File) error {
 	others := v.listUnlinkedCandidates(entry)
 	if len(others) == 0 {
 		return nil
 	}
-	reader := titleReader{validator: v, mediaTitles: map[*File]*title{}}
+	reader := newTitleReader(v)
 	selected := reader.readTitle(entry)
 	var candidates []string
 	for _, file := range others {
@@ -102,7 +108,7 @@ func newAmbiguityError(candidates []string) error {
 	return fmt.Errorf("%w between %s: select one with the parameter entry (vodstore upload --entry), or upload each as a video", ErrAmbiguous, list)
 }
 
-// listUnlinkedCandidates returns the other playlists and MPDs that are no deeper than entry, and that no playlist references.
+// listUnlinkedCandidates returns the other playlists and MPDs that no playlist references.
 func (v *validator) listUnlinkedCandidates(entry *File) []*File {
 	isListed := map[string]bool{entry.Path: true}
 	for _, reference := range v.listReferences(entry) {
@@ -111,7 +117,7 @@ func (v *validator) listUnlinkedCandidates(entry *File) []*File {
 	playlists := slices.DeleteFunc(slices.Clone(v.Files), func(file *File) bool {
 		return !file.HasExtension(".m3u8", ".m3u", ".mpd") || file.IsExcludedAsEntry
 	})
-	others := slices.DeleteFunc(slices.Clone(playlists), func(file *File) bool { return isListed[file.Path] || file.GetDepth() > entry.GetDepth() })
+	others := slices.DeleteFunc(slices.Clone(playlists), func(file *File) bool { return isListed[file.Path] })
 	if len(others) == 0 {
 		return nil
 	}
@@ -124,6 +130,10 @@ type titleReader struct {
 	*validator
 	mediaTitles map[*File]*title
 	mpdCount    int
+}
+
+func newTitleReader(v *validator) *titleReader {
+	return &titleReader{validator: v, mediaTitles: map[*File]*title{}}
 }
 
 // readTitle returns nil for a file that is invalid, or lists only subtitles, images or I-frames.
@@ -225,6 +235,13 @@ func ListMainVariants(playlist *hls.Playlist) (variants []string) {
 		return videoVariants
 	}
 	return variants
+}
+
+// isOtherTitle reports whether a valid MPD has neither the segments nor the duration of the playlist entry.
+func (v *validator) isOtherTitle(entry, mpd *File) bool {
+	reader := newTitleReader(v)
+	selected, other := reader.readTitle(entry), reader.readTitle(mpd)
+	return selected != nil && other != nil && !selected.sharesSegment(other) && math.Abs(selected.seconds-other.seconds) > toleratedDurationSeconds
 }
 
 // selectNamedEntries is selectEntries for the playlist or MPD at entryPath. Only an MPD of the same title is served with a playlist.

@@ -114,7 +114,9 @@ func (v *validator) addEntries(entryPath string) (*File, error) {
 	default:
 		err = v.addOnlyMediaPlaylist(entry)
 	}
-	if err == nil && mpd != nil {
+	if err == nil && mpd != nil && v.isOtherTitle(entry, mpd) {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("the MPD %q is stored but not served: it has other segments and another duration than %q", mpd.Path, entry.Path))
+	} else if err == nil && mpd != nil {
 		err = v.addOptionalMPD(mpd)
 	}
 	return entry, err

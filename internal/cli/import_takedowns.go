@@ -8,7 +8,22 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/importplan"
 )
+
+// checkOwners returns why the title is omitted, if it has files of a video that was imported and taken down after the plan was derived.
+func (t *titleImport) checkOwners(ctx context.Context) (reason string, _ error) {
+	if t.isReimport || t.entry.SourceName == "" || t.stored != nil && t.previous == nil {
+		return "", nil
+	}
+	entry, finder := *t.entry, newOwnerFinder(t.importer, t.entry.Source, t.newIDDeriver())
+	finder.omitsGuesses = true
+	objection, err := finder.checkTitle(ctx, &entry, t.title, t.previous)
+	if objection != nil && objection.action == importplan.Omit {
+		return objection.reason, nil
+	}
+	return "", err
+}
 
 // checkSuperseded returns why the title is omitted, if storing it would undo a takedown in a video that it contains.
 func (t *titleImport) checkSuperseded(ctx context.Context) (reason string, _ error) {
