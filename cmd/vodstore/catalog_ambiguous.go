@@ -75,7 +75,7 @@ func (c *catalogAmbiguousCommand) Run(ctx context.Context) error {
 // ambiguousSelection holds the arguments that select ambiguous versions.
 type ambiguousSelection struct {
 	catalogFlags `embed:""`
-	All          bool     `help:"Select every ambiguous version."`
+	All          bool     `help:"Select every ambiguous version, except those on retired nodes."`
 	Names        []string `arg:"" optional:"" name:"id-or-version" help:"Video IDs or versions, as listed by catalog ambiguous."`
 }
 
@@ -89,7 +89,9 @@ func (s *ambiguousSelection) Validate() error {
 func (s *ambiguousSelection) selectVersions(list *recovery.AmbiguousList) (selected []*recovery.AmbiguousVersion, err error) {
 	isMatched := map[string]bool{}
 	for _, version := range list.Versions {
-		if s.All || version.ID != "" && slices.Contains(s.Names, version.ID) || slices.Contains(s.Names, version.Version.String()) {
+		if s.All && version.IsOnRetiredNode {
+			fmt.Fprintf(os.Stderr, "Skipped %s %s, which is on a retired node: see vodstore catalog salvage.\n", version.ID, version.Version)
+		} else if s.All || version.ID != "" && slices.Contains(s.Names, version.ID) || slices.Contains(s.Names, version.Version.String()) {
 			selected, isMatched[version.ID], isMatched[version.Version.String()] = append(selected, version), true, true
 		}
 	}

@@ -80,7 +80,10 @@ func (l *leader) getStatus() *api.Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the storage nodes %s have not returned since the last rebuild: start them, or run vodstore node remove", strings.Join(names, ", ")))
 	}
 	status.Rebuild = l.rebuilder.GetStatus()
-	status.Health = l.assessHealth(status, view, report)
+	conditions, uncounted := control.ConditionList(l.assessHealth(status, view, report).Conditions), l.publisher.ListUncountedNodes(view)
+	const advice = "only once 5 earlier nodes answer, so writes fail: start those, or drain and remove them"
+	conditions.Add(len(uncounted), "new storage node counts "+advice, "new storage nodes count "+advice, api.Condition{Level: api.HealthCritical, Nodes: uncounted})
+	status.Health = control.NewHealth(conditions)
 	return status
 }
 

@@ -1,6 +1,6 @@
 # expired_delete_returns_in_rebuild
 
-Open in part: for nodes that are not registered while they are away.
+Fixed. The last section has the part for nodes that are not registered while they are away.
 
 **Found by** a model-run check of the core.
 
@@ -25,3 +25,9 @@ The two histories are these. In one, the video was deleted over 90 days ago whil
 Homes 9 to 12 are unread in both. The second video has 8 fragments, and must be recovered. The first has 4, so its listing serves no byte.
 Only more evidence could separate them: a deletion's markers would have to stay until every home has confirmed it, which is forever for each removed node.
 Waiting for the unread homes instead would let 4 absent nodes hold up a rebuild, or hide a video that their return makes readable.
+
+## Nodes that are not registered
+
+A removed node is now [retired](../retired-nodes.md), so no rebuild reads the markers beside its leftover files (`TestLeftoverFilesOnRemovedNodesYieldNoRecord`).
+A node that a rebuild without a backup has not seen delays the expiry like a registered one, until it returns or is removed, and the status names it (`TestNodeThatMissedARebuildDelaysTheExpiryOfDeletes`).
+These replace the expected failure, which had left the record's markers on nodes without a file. Those expire before the markers of the delete.

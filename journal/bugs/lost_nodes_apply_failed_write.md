@@ -1,6 +1,6 @@
 # A failed write takes effect when lost nodes return
 
-Open. For nodes that were declared lost, no fix can also keep their acknowledged writes.
+Fixed by [retirement](../retired-nodes.md): no rebuild reads a lost node again, and the operator salvages its writes. The analysis below assumed that they must return by themselves.
 
 **Found by** a test of rebuilds after `declare-lost`.
 
@@ -32,6 +32,6 @@ A failed delete whose markers were on 4 such nodes was omitted by one rebuild, a
 
 Witnesses that are down, and first uploads, are the subject of [drain_discards_fallback_markers](drain_discards_fallback_markers.md).
 
-**Test.** `TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes`. For lost nodes, `TestRebuildWithLostNodesDecidesAFailedDelete` is an expected failure.
+**Test.** `TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes`. For lost nodes, `TestRebuildWithLostNodesDecidesAFailedDelete`.
 
 **Cost.** The start of a drain sends as many markers as an election.

@@ -11,3 +11,8 @@
 **Test.** `TestReplacedDiskIsNewUntilItsMarkersArePublished`, `TestEveryLossOfACompleteLineIsReported` and `TestDamagedLogLowersTheLimitOfUnreadNodes`.
 
 **Cost.** A rebuild waits for one more node for each such node. Zero bytes that reach exactly to the end of a line or of the log look like a torn append, and go unnoticed.
+
+## Zero bytes
+
+`markers.size` now also has a CRC-32 of the synced bytes, which each fsync extends by reading back the appended ones. Zero bytes within them are damage (`TestLossOfSyncedLinesIsDamageUntilItExpires`).
+The lines that an earlier release wrote are covered after the next compaction that changes the log.

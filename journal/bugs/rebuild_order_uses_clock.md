@@ -28,3 +28,17 @@ the last rebuild, and the next restore was the first start after the upgrade. St
 and then counts as a node of v0.6.0 (`TestTakedownDeletesNoLaterUploadOfAnEarlierRelease`).
 `TestDeleteBetweenTwoLossesSurvivesAClockStepAndAnEarlierRelease` is an expected failure for the remainder.
 Applying step 3 beside nodes of v0.6.0 passed that test, and deleted the later upload in both cases of `TestTakedownDeletesNoLaterUploadOfAnEarlierRelease`.
+
+## Reserved incarnations
+
+The remainder had three causes, and a fourth that was not listed: the gateway wrote no second marker if the rebuild's incarnation, which begins as the operator's clock, was below that of the rosters.
+
+- A rebuild now stores its incarnation as reserved on 5 nodes before it publishes it as rebuilt. Every later rebuild exceeds it, so the clock is only a first guess.
+- The gateway therefore takes the highest reported value instead of the fifth highest, and always writes the second marker.
+- That marker has a flag, which shows that no release before v0.7.0 can follow. It applies whatever earlier rosters and markers the nodes have, and without any roster.
+
+**Test.** `TestDeleteBetweenTwoLossesSurvivesAClockStep` has the four cases. Without the reservation, the highest value deletes a later upload in `TestTakedownAfterAPartlyPublishedRebuildDeletesNoLaterUpload`.
+
+**Cost.** One more round of rosters for each rebuild. The delete's order still decides if all nodes that store it lack the last rebuild's roster, or if lost nodes have all markers of a version's record. Both need more than 4 impaired nodes.
+
+**What failed.** An incarnation without any clock was not built. Storage nodes that kept running refuse a controller of a lower incarnation, so it could not read the rosters that would raise it.

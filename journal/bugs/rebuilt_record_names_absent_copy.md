@@ -1,6 +1,6 @@
 # rebuilt_record_names_absent_copy
 
-Open, if a rebuild reads neither node of a move.
+Fixed. The last section has the part for unread nodes.
 
 **Found by** a model-run check of the journal and the history.
 
@@ -34,3 +34,12 @@ If a move's source and target are both unread, no other node knows of it. The re
 **Test.** `TestRestoredRecordNamesNoDeletedExtraCopy`, `TestUnreadableRecordKeepsItsMissingExtraCopies`.
 
 **Cost.** One call for each such copy. The node answers for a replica or a partial copy from memory, unless it runs v0.6.0.
+
+## Unread nodes
+
+The collector now sends the record to its homes, and deletes a former home only once 5 have stored it. Compaction keeps only the last such marker of each copy, so a moved version has 12 more markers however often it moves.
+A rebuild drops the extra copies and read replicas that it cannot find, which includes those on unread nodes. The audit deletes their files.
+
+**Test.** `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` and `TestRestoredRecordNamesNoDeletedExtraCopy`. `TestAllFeatures` and the model test excuse no absent copy.
+
+**Cost.** One call and fsync on each home for each batch of the collector that has a move. It was not timed.

@@ -1,6 +1,6 @@
 # returned_nodes_await_down_node
 
-Open.
+Ended by [retirement](../retired-nodes.md): a returned node never counts. The refusal with fewer than 5 other nodes is the ordinary limit of a write.
 
 **Found by** a model-run check of the fix of [returned_nodes_count_before_roster](returned_nodes_count_before_roster.md), which caused it.
 

@@ -14,3 +14,8 @@ A first draft let compaction replace an absent log, which would have overwritten
 
 **Cost.** One small read for each append and one small write for each fsync; neither was timed. A loss is not detected if the size file is lost too, or before the first fsync after an upgrade.
 After a power failure the size may omit the last appends. A log that v0.6.0 compacts after a downgrade may count as damaged after the next upgrade, which only makes a rebuild wait for more nodes.
+
+## A lost size file
+
+The roster now records that the size file exists, so its loss counts as damage. A disk that has lost the roster too counts as new. Compaction resets the file instead of removing it.
+`TestLossOfSyncedLinesIsDamageUntilItExpires` has the cases. A loss of the size file alone now counts as damage too, since nothing shows that the log is whole.

@@ -1,6 +1,6 @@
 # uploads_refused_on_added_nodes
 
-Open, while fewer than 5 earlier nodes answer.
+The remaining refusal is required, and is now a documented limit. Health is critical meanwhile, and names the new nodes and the remedy.
 
 **Found by** a model-run check of operations.
 
@@ -14,6 +14,6 @@ Open, while fewer than 5 earlier nodes answer.
 
 **Cost.** One more round of calls for such a write.
 
-Still open: while fewer than 5 of the earlier nodes answer, nodes that are added do not count, and writes get 503. A rebuild that read only the earlier nodes would not learn of them, and would lose the writes.
+While fewer than 5 of the earlier nodes answer, nodes that are added do not count, and writes get 503. A rebuild that read only the earlier nodes would not learn of them, and would lose the writes.
 No fix keeps both promises: the at most 4 earlier nodes that know of the new ones may be the 4 that a rebuild may omit, and all others are as if no node had been added.
-`TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown` is an expected failure.
+`TestAddedNodesCountOnceFiveEarlierNodesKnowThem` checks the refusal and its end.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -168,20 +167,4 @@ func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process) {
 			n.t.Errorf("%s: a rebuilt record names the absent copy %s on %s; reference=%d, isUnread=%t", formatTime(getTime()), file.key, file.node, after[file.node][file.key], isUnread)
 		}
 	}
-}
-
-// isMovedBetweenNodes reports whether keysByNode has the node of source, and another copy of its fragment.
-func isMovedBetweenNodes(source storedFile, keysByNode map[string][]string) bool {
-	if _, found := keysByNode[source.node]; !found {
-		return false
-	}
-	fragmentPrefix := source.key[:strings.LastIndexByte(source.key, '-')+1]
-	for node, keys := range keysByNode {
-		if slices.ContainsFunc(keys, func(key string) bool {
-			return strings.HasPrefix(key, fragmentPrefix) && source != storedFile{node, key}
-		}) {
-			return true
-		}
-	}
-	return false
 }

@@ -80,6 +80,7 @@ func TestWritesOfReturnedLostNodesAreSalvaged(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, fmt.Sprint(health.Health.Conditions), "12 retired storage nodes have returned")
 
+	require.Contains(t, f.RequireCatalogCommand(t, "adopt", "--all"), "Adopted 0 versions.")
 	listing := f.RequireCatalogCommand(t, "salvage", "--json")
 	require.Equal(t, 3, strings.Count(listing, `{"id":`), listing)
 	require.Contains(t, listing, `{"id":"salvaged","write":"upload","version":"`+salvaged.Version+`","current":true`)

@@ -20,9 +20,11 @@ import (
 type AmbiguousVersion struct {
 	video.Reference // with an empty ID if no header is readable
 	// ModifiedAt is the modification time of its oldest file.
-	ModifiedAt       time.Time
-	FragmentBytes    int64
-	Copies           []video.Copy
+	ModifiedAt    time.Time
+	FragmentBytes int64
+	Copies        []video.Copy
+	// IsOnRetiredNode means that markers which no rebuild has read may show whether it was uploaded or deleted.
+	IsOnRetiredNode  bool
 	wholeCopies      []video.Copy
 	manifestChecksum uint64
 }
@@ -74,6 +76,7 @@ func listAmbiguousVersions(ctx context.Context, store *catalog.Catalog, nodes no
 				candidates[key.Version] = &AmbiguousVersion{Reference: video.Reference{Version: key.Version}}
 				list.Versions = append(list.Versions, candidates[key.Version])
 			}
+			candidates[key.Version].IsOnRetiredNode = candidates[key.Version].IsOnRetiredNode || nodes.byID[id].IsRetired
 			candidates[key.Version].Copies = append(candidates[key.Version].Copies, video.Copy{Node: id, Fragment: key.Fragment, ID: key.ID})
 		}
 	})

@@ -70,6 +70,24 @@ func (p *Publisher) IsWitness(id video.NodeID) bool {
 // ListAbsentNodes returns the nodes of the roster that have not registered since the last rebuild.
 func (p *Publisher) ListAbsentNodes() []string { return *cmp.Or(p.absentNames.Load(), new([]string)) }
 
+// ListUncountedNodes returns the running nodes that count toward no quorum yet, if too few others run for any write.
+func (p *Publisher) ListUncountedNodes(view *health.View) (names []string) {
+	countedCount := 0
+	for _, server := range view.Registered {
+		switch {
+		case !server.IsAvailable() || server.IsRetired:
+		case server.IsUnlisted || !p.Catalog.GetRosterLimit().Includes(server.ID):
+			names = append(names, server.Name)
+		default:
+			countedCount++
+		}
+	}
+	if countedCount > markers.MaxUnreadNodes {
+		return nil
+	}
+	return names
+}
+
 func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	if p.published == nil || time.Since(p.renewedAt) > renewalInterval {
 		p.published, p.renewedAt = map[video.NodeID]witnessState{}, time.Now()

@@ -149,7 +149,7 @@ func TestDeleteIsAcknowledgedOnlyWithFiveMarkers(t *testing.T) {
 	})
 }
 
-// The fixture's nodes, like those of v0.5.0, accept the markers of any incarnation.
+// The fixture's nodes accept the markers of any incarnation.
 func TestWriteThatARebuildHasMissedIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	for name, write := range map[string]func(f *fixture, retained *video.Record) error{

@@ -53,7 +53,7 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 	described.Utilization, described.QueueLength = roundToFourDecimals(status.Utilization), status.QueueLength
 	described.DiskOperations, described.DiskReadBytes = status.DiskOperations, status.DiskReadBytes
 	described.ServedBytes, described.ServedFlashBytes, described.ServedCacheBytes = status.ServedBytes, status.ServedFlashBytes, status.ServedCacheBytes
-	positioning := cmp.Or(status.Model.Positioning, status.Service) // v0.4.0 reports no Model.
+	positioning := cmp.Or(status.Model.Positioning, status.Service)
 	described.ServiceModel = api.ServiceModel{
 		Channels:          positioning.Channels,
 		ShiftMS:           convertToMilliseconds(positioning.Shift),

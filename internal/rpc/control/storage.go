@@ -79,9 +79,8 @@ type DiskStatus struct {
 	Error                 string // why the disk is not writable; empty if it is
 	State                 api.DiskState
 	UnavailableFor        time.Duration // since the disk hung or failed
-	// CopyCount and StoredBytes are 0 before v0.6.0.
-	CopyCount   int
-	StoredBytes int64
+	CopyCount             int
+	StoredBytes           int64
 }
 
 // StoredCopy is one entry of a node's inventory.
@@ -129,7 +128,7 @@ type VerifyRequest struct {
 	Key video.CopyKey
 	// PresenceOnly checks the header, the size and earlier findings, and reads no block.
 	PresenceOnly bool
-	// IndexOnly sets only Missing, from the node's index in memory. v0.6.0 ignores it.
+	// IndexOnly sets only Missing, from the node's index in memory.
 	IndexOnly bool
 }
 
