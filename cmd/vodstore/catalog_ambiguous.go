@@ -17,6 +17,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -29,6 +30,9 @@ type ambiguousTask func(*catalog.Catalog, *credentials.Credentials, *recovery.Am
 // useAmbiguousVersions calls task with the current list of ambiguous versions.
 func (f catalogFlags) useAmbiguousVersions(ctx context.Context, task ambiguousTask) error {
 	return f.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
+		if err := markers.AttachOnce(ctx, store, identity); err != nil { // A read publishes the pending writes of its video.
+			return err
+		}
 		list, err := recovery.ListAmbiguousVersions(ctx, store, control.NewHTTPClient(identity.NewTLSConfig()))
 		if err != nil {
 			return err

@@ -48,6 +48,9 @@ func (c *catalogSalvageCommand) isSelected(write *recovery.LostWrite) bool {
 
 func (c *catalogSalvageCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
+		if err := markers.AttachOnce(ctx, store, identity); err != nil {
+			return err
+		}
 		client := control.NewHTTPClient(identity.NewTLSConfig())
 		salvage, err := recovery.ListLostWrites(ctx, store, client)
 		if err != nil {
@@ -64,9 +67,6 @@ func (c *catalogSalvageCommand) Run(ctx context.Context) error {
 		if !c.Apply {
 			fmt.Fprintf(os.Stderr, "The catalog lacks %s of %s.\n", english.Plural(len(salvage.Writes), "write", ""), strings.Join(salvage.NodeNames, ", "))
 			return c.printWrites(selected)
-		}
-		if err := markers.AttachOnce(ctx, store, identity); err != nil {
-			return err
 		}
 		defer recovery.RequestAudit(ctx, store, client)
 		return c.applyWrites(ctx, salvage, selected)

@@ -13,7 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
-	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -31,11 +30,11 @@ type Adopter struct {
 	reader  *fetch.Reader
 }
 
-// NewAdopter returns an Adopter that uses the registered storage nodes. The caller must close it.
+// NewAdopter returns an Adopter that uses the registered storage nodes. store needs a marker writer. The caller must close the Adopter.
 func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials) (*Adopter, error) {
 	registered, nodesErr := store.ListNodes(ctx)
 	fullPolicy, policyErr := policy.Parse("full")
-	if err := errors.Join(nodesErr, policyErr, markers.AttachOnce(ctx, store, identity)); err != nil {
+	if err := errors.Join(nodesErr, policyErr); err != nil {
 		return nil, err
 	}
 	reader := fetch.NewReader(fetch.Config{Credentials: identity, Policy: fullPolicy, Lazy: true})

@@ -75,7 +75,7 @@ func (p *Publisher) ListUncountedNodes(view *health.View) (names []string) {
 	countedCount := 0
 	for _, server := range view.Registered {
 		switch {
-		case !server.IsAvailable() || server.IsRetired:
+		case !server.IsUp() || server.IsRetired:
 		case server.IsUnlisted || !p.Catalog.GetRosterLimit().Includes(server.ID):
 			names = append(names, server.Name)
 		default:
