@@ -137,7 +137,13 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if last := findLastIncarnation(r.surveys); last > r.Catalog.Fence.Incarnation {
 		return r.beginIncarnationAfter(ctx, last)
 	}
-	if max(covered.rebuiltIncarnation, covered.reservedIncarnation) == r.Catalog.Fence.Incarnation && state.HasPendingPartitions() {
+	histories, err := r.Catalog.ListHistoryHashes(ctx)
+	if err != nil {
+		return err
+	}
+	incarnation := r.Catalog.Fence.Incarnation
+	isUsed := max(covered.rebuiltIncarnation, covered.reservedIncarnation) == incarnation || isReservedByAnotherCatalog(r.surveys, incarnation, histories)
+	if isUsed && state.HasPendingPartitions() {
 		return r.restartRebuild(ctx)
 	}
 	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
@@ -208,7 +214,7 @@ func (r *Rebuilder) restartRebuild(ctx context.Context) error {
 	if err != nil || !state.HasPendingPartitions() || state.Incarnation > r.Catalog.Fence.Incarnation {
 		return err
 	}
-	r.Logger.Warn("storage nodes know the end of this rebuild: restarting it", "incarnation", r.Catalog.Fence.Incarnation)
+	r.Logger.Warn("a lost catalog has used this incarnation: restarting the rebuild", "incarnation", r.Catalog.Fence.Incarnation)
 	return r.Catalog.BeginIncarnation(ctx)
 }
 

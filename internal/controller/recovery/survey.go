@@ -30,6 +30,7 @@ type nodeSurvey struct {
 	lastIncarnation uint64
 	// mayHaveOutdatedRoster is control.MarkerList.MayHaveOutdatedRoster.
 	mayHaveOutdatedRoster bool
+	reservedIncarnations  map[uint64]uint64 // see control.MarkerList
 	// isHome has the nodes in the records of a sample of its copies. v0.5.0 stored no roster.
 	isHome map[video.NodeID]bool
 }
@@ -43,6 +44,7 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 	survey := &nodeSurvey{
 		snapshotID: request.SnapshotID, markerCount: summary.TotalCount, isPartial: summary.IsPartial, isDamaged: summary.IsDamaged,
 		roster: summary.Roster, lastIncarnation: summary.LastIncarnation, mayHaveOutdatedRoster: summary.MayHaveOutdatedRoster, isHome: map[video.NodeID]bool{},
+		reservedIncarnations: summary.ReservedIncarnations,
 	}
 	request.PartitionCount = 1 + summary.TotalCount/sampledMarkerCount
 	sample, err := callNode(ctx, nodes, id, control.ListMarkers, &request)
@@ -74,6 +76,18 @@ func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 		last = max(last, survey.lastIncarnation, survey.roster.GetRebuiltIncarnation(), survey.roster.ReservedIncarnation, survey.roster.DiscardedLogs.GetLastIncarnation())
 	}
 	return last
+}
+
+// isReservedByAnotherCatalog reports whether a client has used incarnation in a history other than ownHistories.
+func isReservedByAnotherCatalog(surveys map[video.NodeID]*nodeSurvey, incarnation uint64, ownHistories []uint64) bool {
+	for _, survey := range surveys {
+		for history, reserved := range survey.reservedIncarnations {
+			if reserved == incarnation && !slices.Contains(ownHistories, history) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // coverage compares the nodes whose markers can be read with those that may hold markers.

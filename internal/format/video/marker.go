@@ -51,6 +51,8 @@ type Marker struct {
 	HasReservedIncarnations bool `cbor:"30,keyasint,omitempty"`
 	// IsMove, which only a log has, means that Record repeats the homes after a move. The next such marker of Key supersedes it.
 	IsMove bool `cbor:"31,keyasint,omitempty"`
+	// ReservingHistory, which only a log has, identifies a catalog that uses Incarnation. Such a marker describes no write.
+	ReservingHistory uint64 `cbor:"32,keyasint,omitempty"`
 }
 
 // UsedRequest identifies a request whose further attempts must have no effect.

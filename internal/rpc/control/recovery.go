@@ -66,6 +66,8 @@ type MarkerList struct {
 	Roster          cluster.Roster
 	// MayHaveOutdatedRoster means that v0.6.0 has stored a marker which may follow a rebuild that Roster lacks.
 	MayHaveOutdatedRoster bool `cbor:",omitempty"`
+	// ReservedIncarnations has the incarnation of each video.Marker.ReservingHistory.
+	ReservedIncarnations map[uint64]uint64 `cbor:",omitempty"`
 }
 
 // Unpack moves the markers from the packed fields to the lists.

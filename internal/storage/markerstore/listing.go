@@ -31,7 +31,9 @@ type snapshot struct {
 	isDamaged                         bool
 	mayHaveOutdatedRoster             bool
 	firstIncarnation, lastIncarnation uint64
-	usedAt                            time.Time
+	// reservedIncarnations has the incarnation of each video.Marker.ReservingHistory.
+	reservedIncarnations map[uint64]uint64
+	usedAt               time.Time
 	// byPartition divides the markers for the latest partitionCount.
 	byPartition    map[int][]video.PackedMarker
 	partitionCount int
@@ -50,7 +52,7 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 	list := &control.MarkerList{TotalCount: s.snapshot.markerCount, IsPartial: s.snapshot.isPartial}
 	if request.PartitionCount <= 0 {
 		list.Roster, list.IsDamaged, list.LastIncarnation = s.readRoster(), s.snapshot.isDamaged, s.snapshot.lastIncarnation
-		list.MayHaveOutdatedRoster = s.snapshot.mayHaveOutdatedRoster
+		list.MayHaveOutdatedRoster, list.ReservedIncarnations = s.snapshot.mayHaveOutdatedRoster, s.snapshot.reservedIncarnations
 		return list, nil
 	}
 	markers := s.snapshot.getPartition(request.Partition, request.PartitionCount)
@@ -76,7 +78,7 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 }
 
 func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRequest) *snapshot {
-	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs, firstIncarnation: math.MaxUint64}
+	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs, firstIncarnation: math.MaxUint64, reservedIncarnations: map[uint64]uint64{}}
 	minRequestTime := cmp.Or(s.clusterTime.Load(), s.config.Now().Unix()) - int64(catalog.UsedRequestRetention/time.Second)
 	rebuiltIncarnation := new(s.readRoster()).GetRebuiltIncarnation()
 	// isRosterUnconfirmed means that the roster of the scanned disk is from v0.6.0, or precedes the incarnation of a scanned marker.
@@ -87,6 +89,10 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 		} else {
 			isRosterUnconfirmed = isRosterUnconfirmed || *marker.Incarnation > rebuiltIncarnation
 			result.firstIncarnation, result.lastIncarnation = min(result.firstIncarnation, *marker.Incarnation), max(result.lastIncarnation, *marker.Incarnation)
+		}
+		if marker.ReservingHistory != 0 && marker.Incarnation != nil {
+			result.reservedIncarnations[marker.ReservingHistory] = max(result.reservedIncarnations[marker.ReservingHistory], *marker.Incarnation)
+			return
 		}
 		marker.IsDiscarded, marker.IsMove = request.DiscardedLogs.Contains(marker), false
 		if marker.TakedownAfter != nil {
