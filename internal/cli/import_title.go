@@ -85,7 +85,7 @@ func (i *importer) importTitle(ctx context.Context, flags applyFlags, entry *imp
 	}
 	switch {
 	case t.stored == nil && (t.previous != nil || slices.ContainsFunc(t.others, t.receipt.HasSameKey) || t.isDeletion(lookupErr)):
-		return t.keepDeletion()
+		return t.keepDeletion(ctx)
 	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
 		t.receipt.HasOrigin = t.previous.HasOrigin
 		return t.keepVideo(ctx, t.previous.SHA256)
@@ -111,9 +111,14 @@ func (i *importer) getVideo(ctx context.Context, id string) (record *api.Video, 
 func (t *titleImport) isDeletion(lookupErr error) bool { return wasDeleted(lookupErr) && !t.isReimport }
 
 // keepDeletion ends the import of a source whose video was deleted. The receipt outlasts the cluster's record of that.
-func (t *titleImport) keepDeletion() (result importResult, err error) {
+func (t *titleImport) keepDeletion(ctx context.Context) (result importResult, err error) {
 	if t.previous == nil && !t.DryRun {
 		err = t.putReceipt("")
+	} else if !t.DryRun && t.previous.SHA256 != "" && t.previous.Fingerprint == t.receipt.Fingerprint { // v0.7.0 wrote no origin.
+		t.receipt.HasOrigin, t.receipt.PublicPatterns = t.previous.HasOrigin, t.previous.PublicPatterns
+		if err = t.putOrigin(ctx); err == nil {
+			err = t.putReceipt(t.previous.SHA256)
+		}
 	}
 	return importResult{Status: statusOmitted, Reason: "a video with its ID was deleted; pass --reimport, or set its action to reimport in a plan, to store it again"}, err
 }
@@ -232,7 +237,7 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 	})
 	switch {
 	case t.isDeletion(err):
-		return t.keepDeletion()
+		return t.keepDeletion(ctx)
 	case err != nil:
 		return result, err
 	}

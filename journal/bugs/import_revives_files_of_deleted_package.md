@@ -27,4 +27,4 @@ For a later loss of the work directory, the cluster's record of a delete would n
 The catalog keeps an [origin](../import-plan.md#where-membership-is-recorded) for each package whose files do not follow from its ID, and a deleted directory's ID holds back video files too. Segments are compared by series.
 
 **Test.** `TestAccess/Import/WithdrawnVariants`, `TestImportOmitsDeletedVideoInNewTitle`. **Cost.** One catalog key for each such package.
-A package that v0.7.0 imported has no origin until the next import skips it. If it was deleted before, and the work directory is lost too, only names protect its variants.
+A package that v0.7.0 imported has no origin until the next import with its work directory skips or omits it. If that is lost before, only names protect its variants.

@@ -58,7 +58,7 @@ func TestImportPlans(t *testing.T) {
 	for name, test := range map[string]func(*importFixture){
 		"edited": testEditedPlan, "stale": testStalePlan, "sharded": testShardedPlan, "equal": testEqualKeysWithOneID, "written": testImportDuringWrite,
 		"completed": testImportCompletesPackage, "kept": testTitleKeepsItsID, "waiting": testTakedownDuringTransfer, "origins": testOriginPages,
-		"merged": testTakedownOfSupersededVideo,
+		"upgraded": testImportAddsMissingOrigins, "merged": testTakedownOfSupersededVideo,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(f.startBucket(t, name+"-", nil)) })
 	}
@@ -239,6 +239,22 @@ func testTakedownDuringTransfer(bucket *importFixture) {
 		}
 	}), "--replace")...)
 	require.Equal(bucket.t, []string{"show-ep2"}, bucket.listIDs())
+}
+
+func testImportAddsMissingOrigins(bucket *importFixture) {
+	for _, name := range []string{"ep1", "ep2"} {
+		bucket.putEpisode("show", "variant"+name)
+		bucket.putObject("library/show/"+name+".m3u8", []byte(formatMultivariantOf("variant"+name)))
+	}
+	bucket.runImport(0, "2 uploaded", bucket.startInterceptingProxy(bucket.t, func(request *http.Request) {
+		request.URL.Path = strings.Replace(request.URL.Path, "/v1/origins", "/v1/unknown", 1) // as on a gateway of v0.7.0
+	})...)
+	bucket.requireSuccess(bucket.t, "delete", "upgraded-show-ep1")
+	bucket.runImport(0, "1 already stored, 0 failed; 1 omitted")
+	bucket.requireSuccess(bucket.t, "delete", "upgraded-show-ep2")
+	bucket.removeObjects("show/ep1.m3u8", "show/ep2.m3u8")
+	bucket.workDirectory = bucket.t.TempDir()
+	bucket.runImport(0, "0 uploaded, 0 already stored, 0 failed; 2 omitted")
 }
 
 func testOriginPages(bucket *importFixture) {

@@ -20,8 +20,8 @@ type timedSource struct {
 
 func (s timedSource) ListFiles(ctx context.Context, directory string, isRecursive bool) iter.Seq2[File, error] {
 	return func(yield func(File, error) bool) {
-		for file := range s.memorySource.ListFiles(ctx, directory, isRecursive) {
-			if file.ModifiedAt = s.start.Add(s.offsets[file.Name]); !file.ModifiedAt.After(time.Now()) && !yield(file, nil) {
+		for file, err := range s.memorySource.ListFiles(ctx, directory, isRecursive) {
+			if file.ModifiedAt = s.start.Add(s.offsets[file.Name]); !file.ModifiedAt.After(time.Now()) && !yield(file, err) {
 				return
 			}
 		}
