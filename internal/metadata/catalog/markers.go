@@ -49,6 +49,9 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	if c.markerWriter == nil {
 		return nil
 	}
+	if err := c.getShard(batch.VideoID).reservation.reserve(ctx, c, batch.VideoID); err != nil {
+		return err
+	}
 	if current := getHistory(ctx); current != nil {
 		batch.Incarnation = &current.incarnation
 	}

@@ -39,6 +39,7 @@ type shard struct {
 	// rebuiltSuspension is the last suspension during which the catalog was found complete.
 	rebuiltSuspension atomic.Value
 	publications      singleflight.Group // by readers
+	reservation       incarnationReservation
 }
 
 func newShard(index int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*shard, error) {
