@@ -88,6 +88,7 @@ func (d *loopDisks) mount(ctx context.Context, process *localcluster.Process) er
 	if spaceBytes == 0 || slices.Contains(d.mountPoints, mountPoint) {
 		return nil
 	}
+	_ = unix.Unmount(mountPoint, 0) // It is mounted only if an earlier trial was killed.
 	image := filepath.Join(d.directory, process.Name+".img")
 	_, err := os.Stat(image)
 	if errors.Is(err, fs.ErrNotExist) {
