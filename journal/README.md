@@ -55,6 +55,9 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [metadata-startup](metadata-startup.md): Rejoining with an old or empty disk.
 - [catalog-client](catalog-client.md): Hedged reads, and retries by identity.
 - [catalog-rebuild](catalog-rebuild.md): Rebuilding records from the storage nodes.
+- [pending-writes](pending-writes.md): Showing a write only after its markers.
+- [explicit-identity](explicit-identity.md): Formatting disks, a closed empty catalog, and the removal of external etcd.
+- [retired-nodes](retired-nodes.md): Retiring removed and lost nodes, and salvaging their writes.
 - [complete-knowledge](complete-knowledge.md): Repaired markers instead of a point-in-time log, and why a rebuild acts only once.
 - [late-markers](late-markers.md): Writes that a rebuild has missed, and hiding files while it runs.
 - [rebuild-speed](rebuild-speed.md): Packed markers and parallel merging for a faster rebuild.
@@ -73,6 +76,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [upload-speed](upload-speed.md): Storing a file while it arrives.
 - [resumable-uploads](resumable-uploads.md): tus with a durable last byte.
 - [s3-import](s3-import.md): Importing a bucket.
+- [import-plan](import-plan.md): Plans, origins, and refusing ambiguous titles.
 - [replaced-versions](replaced-versions.md): How long a replaced version is kept.
 - [accidental-replacement](accidental-replacement.md): Conditional writes and rollback.
 
@@ -81,6 +85,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [reversible-remux](reversible-remux.md): One stored copy for playback and download.
 - [manifest-format](manifest-format.md): A manifest that is small enough to store 12 times.
 - [track-padding](track-padding.md): Tracks that do not cover the timeline.
+- [whole-track-inspection](whole-track-inspection.md): Inferring no property from a track's beginning.
 - [package-layout](package-layout.md): Storing packages by rendition, and converting them.
 - [titles](titles.md): Titles from parts, and track edits.
 - [dash](dash.md): DASH and DRM.
@@ -93,6 +98,11 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 
 - [edge-access](edge-access.md): Scoped tokens, links, edge checks and the purge hook.
 - [takedowns](takedowns.md): Ending a deleted video's playback everywhere.
+- [deny-list](deny-list.md): Hides that belong to the video.
+- [purge-timers](purge-timers.md): Starting purge timers at an observation.
+- [registry-lease](registry-lease.md): How long a gateway trusts its list of nodes.
+- [declared-input](declared-input.md): Refusing input that an operation does not declare.
+- [insecure-defaults](insecure-defaults.md): Open metrics, unlimited file links and the scopes of tokens.
 - [unreferenced-files](unreferenced-files.md): Hiding a package's private files.
 
 ## Network, CPU and memory

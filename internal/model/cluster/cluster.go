@@ -32,11 +32,7 @@ const (
 )
 
 // FormatLevel increases with each release that adds stored formats.
-const (
-	ExclusionFormatLevel  = 2 // video.ExcludePatterns
-	PathDigestFormatLevel = 3 // video.BuildDigestPatterns
-	FormatLevel           = 5
-)
+const FormatLevel = 5
 
 // Node is the registration of a storage node, gateway or controller.
 type Node struct {
