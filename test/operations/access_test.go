@@ -25,6 +25,7 @@ import (
 )
 
 func TestAccess(t *testing.T) {
+	t.Parallel()
 	var purgeEvents sync.Map
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var event api.PurgeEvent

@@ -26,6 +26,7 @@ tests:
 `
 
 func TestRepairStalledAlertCountsOnlyCommittedRepairs(t *testing.T) {
+	t.Parallel()
 	runRuleTest(t, stalledRepairRuleTest)
 }
 
@@ -44,6 +45,7 @@ tests:
 `
 
 func TestAbsentMetadataMembersFireAnAlert(t *testing.T) {
+	t.Parallel()
 	runRuleTest(t, leaderlessShardRuleTest)
 }
 
@@ -70,5 +72,6 @@ tests:
 `
 
 func TestClosedCatalogFiresAnAlert(t *testing.T) {
+	t.Parallel()
 	runRuleTest(t, closedCatalogRuleTest)
 }

@@ -167,6 +167,7 @@ func (f *fixture) testRotation(t *testing.T) {
 }
 
 func TestVersionAndCompletion(t *testing.T) {
+	t.Parallel()
 	executable := testcluster.BuildExecutable(t)
 	version, err := exec.Command(executable, "--version").Output()
 	require.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestDownloadKeepsAFileThatWasCreatedMeanwhile(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	f.uploadSynthetic(t, "film")
 	outputPath := filepath.Join(t.TempDir(), "output")

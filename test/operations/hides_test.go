@@ -22,6 +22,7 @@ import (
 )
 
 func TestHides(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 18, Gateways: 2})
 	t.Run("ConcurrentPublish", f.testPublishKeepsConcurrentHide)
 	t.Run("SkippedUpload", f.testSkippedUploadKeepsHide)

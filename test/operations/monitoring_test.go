@@ -84,6 +84,7 @@ func (f *fixture) testMonitoring(t *testing.T) {
 }
 
 func TestServiceEnvironmentsNameRealFlags(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob(getSourcePath("deploy/systemd/*.env"))
 	require.NoError(t, err)
 	require.Len(t, paths, 4)

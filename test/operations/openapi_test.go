@@ -32,6 +32,7 @@ func loadSpecification(t *testing.T) *openapi3.T {
 }
 
 func TestOpenAPIDescribesEveryField(t *testing.T) {
+	t.Parallel()
 	var compare func(name string, goType reflect.Type, schema *openapi3.Schema)
 	compare = func(name string, goType reflect.Type, schema *openapi3.Schema) {
 		switch {
@@ -63,6 +64,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 }
 
 func TestOpenAPIDescribesEveryRoute(t *testing.T) {
+	t.Parallel()
 	specification := loadSpecification(t)
 	routes := regexp.MustCompile(`"([A-Z]+) (/[^"]+)"`).FindAllStringSubmatch(string(readFile(t, getSourcePath("internal/gateway/routes.go"))), -1)
 	require.NotEmpty(t, routes)

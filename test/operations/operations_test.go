@@ -42,6 +42,7 @@ func startFixture(t *testing.T, config localcluster.Config) *fixture {
 }
 
 func TestOperations(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 13, Gateways: 2, AllowInjection: true})
 	t.Run("VideoCommands", f.testVideoCommands)
 	t.Run("DirectoryUpload", f.testDirectoryUpload)

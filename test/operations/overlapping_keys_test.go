@@ -15,6 +15,7 @@ import (
 )
 
 func TestOverlappingUploadsWithOneKeyCompareTheirBodies(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	header := http.Header{"Authorization": {"Bearer " + f.cluster.Token}, api.IdempotencyKeyHeader: {"key"}}
 	for seed, expectedStatus := range []int{http.StatusCreated, http.StatusUnprocessableEntity} {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestStartSucceedsIfItsVersionIsPurgedDuringTheRead(t *testing.T) {
+	t.Parallel()
 	f, ctx := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 2, AllowInjection: true}), t.Context()
 	retained, _ := f.uploadSynthetic(t, "pilot")
 	current, _ := f.uploadSynthetic(t, "pilot")

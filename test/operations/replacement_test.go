@@ -21,6 +21,7 @@ import (
 )
 
 func TestWrites(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
 	t.Run("Preconditions", f.testPreconditions)
 	t.Run("ConcurrentCreations", f.testConcurrentCreations)

@@ -53,6 +53,7 @@ func (f *fixture) requireVersionOrder(t *testing.T, expected ...*api.Video) {
 }
 
 func TestRetriedWritesTakeEffectOnce(t *testing.T) {
+	t.Parallel()
 	f, ctx := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 2}), t.Context()
 	uploadVersion := func(t *testing.T, id string) *api.Video {
 		record, _ := f.uploadSynthetic(t, id)

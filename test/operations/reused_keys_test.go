@@ -13,6 +13,7 @@ import (
 )
 
 func TestReusedIdempotencyKeyRefusesAnotherBody(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	f.uploadSynthetic(t, "files")
 	for name, sendWrite := range map[string]func(ctx context.Context, seed byte) error{

@@ -95,6 +95,7 @@ func shortenColorBox(file []byte) []byte {
 }
 
 func TestIrregularFilesPlayToTheEndInSync(t *testing.T) {
+	t.Parallel()
 	runFixtures(t, irregularFixtures, checkContinuousPlayback)
 }
 

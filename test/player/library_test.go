@@ -34,6 +34,7 @@ func (e *environment) describeVideo(record *api.Video, path string) *uploadedVid
 }
 
 func TestDASHSubtitlesTitlesAndDRMPlay(t *testing.T) {
+	t.Parallel()
 	e := startEnvironment(t)
 	for _, f := range dashFixtures {
 		t.Run(f.name, func(t *testing.T) {

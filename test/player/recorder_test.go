@@ -31,6 +31,7 @@ const recordScript = `async (mimeType) => {
 
 // Chromium writes H.264 with start codes to Matroska, and its parameter sets only into the frames.
 func TestBrowserRecordingPlays(t *testing.T) {
+	t.Parallel()
 	runFixtures(t, []fixture{{name: "recording.webm"}}, func(t *testing.T, e *environment, f *fixture, path string) {
 		encoded := testbrowser.Evaluate[string](e.chromium.OpenWindow(t), fmt.Sprintf(`(%s)("video/webm;codecs=h264,opus")`, recordScript))
 		recording, err := base64.StdEncoding.DecodeString(encoded)

@@ -65,6 +65,7 @@ func delayFirstFrameGroup(file []byte) []byte {
 
 // The output of each recommended command must be accepted without a warning, and play.
 func TestRecommendedCommandsWork(t *testing.T) {
+	t.Parallel()
 	runFixtures(t, impairedFixtures, func(t *testing.T, e *environment, f *fixture, path string) {
 		hasSound := slices.ContainsFunc(hashStreams(t, path, "-c copy"), func(stream *hashedStream) bool { return !stream.isVideo })
 		runRecommendedCommand(t, e, f, path, path)
@@ -80,6 +81,7 @@ func TestRecommendedCommandsWork(t *testing.T) {
 }
 
 func TestRecommendedPackagingCommandWorks(t *testing.T) {
+	t.Parallel()
 	runFixtures(t, []fixture{{name: "film.ts", commands: []string{standard}}}, func(t *testing.T, e *environment, _ *fixture, path string) {
 		live := &fixture{name: "package", entry: "media.m3u8", commands: []string{standard + "-hls_flags omit_endlist media.m3u8"}, warnings: []string{"EXT-X-ENDLIST"}}
 		directory := filepath.Join(filepath.Dir(path), "DIRECTORY")

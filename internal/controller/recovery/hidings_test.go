@@ -15,6 +15,7 @@ import (
 
 // A node that was down when the hiding was applied keeps its pending marker, and may outlast all other witnesses.
 func TestAppliedHidingIsRepublishedAfterEveryRebuild(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, 0)
