@@ -58,6 +58,8 @@ type HiddenFiles struct {
 	// Unlisted means that the hide is in effect, but that Hidden is incomplete and a pattern may be
 	// misspelled, because the catalog is being rebuilt or a version is unreadable.
 	Unlisted bool `json:"unlisted,omitempty"`
+	// Referenced has up to 100 matching files that a playlist references. They lose their file links, but streams still fetch them.
+	Referenced []string `json:"referenced,omitempty"`
 	// StoredVersionsOnly means that a node still runs v0.7.0, so the hide does not apply to later uploads.
 	StoredVersionsOnly bool `json:"stored_versions_only,omitempty"`
 }

@@ -67,7 +67,7 @@ func (s *packageSelection) printPackage(files *api.PublicFiles) error {
 
 type filesListCommand struct {
 	Public         bool             `xor:"kind" help:"List the public files instead."`
-	HiddenPatterns bool             `xor:"kind" help:"List instead the patterns that are hidden in every version and in later uploads."`
+	HiddenPatterns bool             `xor:"kind" help:"List instead the patterns that are hidden in every version and in later uploads. They are arguments for --pattern, not lines for --from."`
 	Selection      packageSelection `embed:""`
 }
 
@@ -123,11 +123,12 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 				changed = append(changed, *file)
 			}
 		}
-		if c.Change.From != nil && len(patterns) > patternBatchSize {
-			patterns = api.BuildPublicPatterns(selection)
-		}
 		isHiddenPattern := func(pattern string) bool {
 			return slices.Contains(files.HiddenPatterns, video.NormalizePattern(pattern))
+		}
+		unmatched := slices.DeleteFunc(listUnmatchedPatterns(patterns, selection), isHiddenPattern)
+		if c.Change.From != nil && len(patterns) > patternBatchSize {
+			patterns = api.BuildPublicPatterns(selection)
 		}
 		if len(changed) > 0 || slices.ContainsFunc(patterns, isHiddenPattern) {
 			for batch := range slices.Chunk(patterns, patternBatchSize) {
@@ -136,9 +137,28 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 				}
 			}
 		}
+		if len(unmatched) > 0 && len(c.Change.Selection.IDs) > 0 {
+			return nil, fmt.Errorf("%d patterns match no unreferenced file: %+.200q; the other patterns have published %d files", len(unmatched), unmatched[:min(len(unmatched), maxReportedPatternCount)], len(changed))
+		}
 		files.Patterns, files.Unreferenced, files.Revision, files.HiddenPatterns = api.BuildPublicPatterns(files.Unreferenced), changed, "", nil
 		return files, nil
 	})
+}
+
+// listUnmatchedPatterns returns the patterns that match no public file of selection.
+func listUnmatchedPatterns(patterns []string, selection []api.UnreferencedFile) (unmatched []string) {
+	matcher, isMatched := video.NewPatternMatcher(patterns), make([]bool, len(patterns))
+	for _, file := range selection {
+		for index := range matcher.FindEntries(file.Path) {
+			isMatched[index] = isMatched[index] || file.Public
+		}
+	}
+	for index, pattern := range patterns {
+		if !isMatched[index] {
+			unmatched = append(unmatched, pattern)
+		}
+	}
+	return unmatched
 }
 
 // selectFiles returns a copy of files in which exactly those that patterns select are public.
@@ -235,7 +255,7 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 			}
 		}
 		if len(unmatched) > 0 && len(c.Change.Selection.IDs) > 0 {
-			return nil, fmt.Errorf("%d patterns match no file of any version: %+.200q; the other patterns have hidden %d files", len(unmatched), unmatched[:min(len(unmatched), maxReportedPatternCount)], len(hidden))
+			return nil, fmt.Errorf("%d patterns match no unreferenced file of any version: %+.200q; the other patterns have hidden %d files", len(unmatched), unmatched[:min(len(unmatched), maxReportedPatternCount)], len(hidden))
 		}
 		files := &api.PublicFiles{VideoID: id}
 		if len(hidden) > 0 && c.Change.Selection.JSON {
@@ -248,7 +268,7 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 	})
 	for _, pattern := range c.Change.Patterns {
 		if _, isMatched := matchedPatterns.Load(pattern); err == nil && !isMatched {
-			err = fmt.Errorf("--pattern %+q matches no file of the selected videos", pattern)
+			err = fmt.Errorf("--pattern %+q matches no unreferenced file of the selected videos", pattern)
 		}
 	}
 	return err
@@ -262,6 +282,9 @@ func hideMatchingPatterns(ctx context.Context, connection *client.Client, id str
 		for len(batch) > 0 {
 			result, err := connection.HideFilesWithResult(ctx, id, batch)
 			if err == nil {
+				if len(result.Referenced) > 0 {
+					fmt.Fprintf(os.Stderr, "warning: %s: streams can still fetch %q, because a playlist references them\n", id, result.Referenced[:min(len(result.Referenced), maxReportedPatternCount)])
+				}
 				hidden, isUnlisted, isStoredVersionsOnly = append(hidden, result.Hidden...), isUnlisted || result.Unlisted, isStoredVersionsOnly || result.StoredVersionsOnly
 				break
 			}

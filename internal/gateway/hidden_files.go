@@ -18,6 +18,9 @@ import (
 // maxStoredHiddenBytes bounds the list of hidden files in a receipt.
 const maxStoredHiddenBytes = 64 << 10
 
+// maxReferencedCount bounds api.HiddenFiles.Referenced.
+const maxReferencedCount = 100
+
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var body api.PublicPatterns
 	if _, err := readPatterns(writer, request, &body, &body.Patterns, video.ParsePublicFiles); err != nil {
@@ -86,23 +89,29 @@ func (e *fileEditor) hideCheckedPatterns(ctx context.Context, patterns []string)
 			continue
 		}
 		for fileIndex, file := range files.listAll() {
-			isMatched := false
+			if !matcher.Hides(file.Path) {
+				continue
+			}
+			isReferenced := fileIndex >= len(files.unreferenced)
+			if isReferenced && len(result.Referenced) < maxReferencedCount && !slices.Contains(result.Referenced, file.Path) {
+				result.Referenced = append(result.Referenced, file.Path)
+			}
+			if isReferenced && !served.HasLiteral(file.Path) { // It has no file link, which is all that a hide could end.
+				continue
+			}
 			for patternIndex := range matcher.FindEntries(file.Path) {
 				delete(isUnmatched, patterns[patternIndex])
-				isMatched = true
 			}
-			if !isMatched || isListed[file.Path] {
-				continue
-			} else if time.Since(startedAt) > 2*optionalListingTimeout { // Thousands of stored wildcards must not delay a takedown.
+			if time.Since(startedAt) > 2*optionalListingTimeout { // Thousands of stored wildcards must not delay a takedown.
 				result.Unlisted = true
-			} else if fileIndex < len(files.unreferenced) && served.Contains(file.Path) || served.HasLiteral(file.Path) {
+			} else if !isListed[file.Path] && served.Contains(file.Path) {
 				result.Hidden, isListed[file.Path] = append(result.Hidden, api.UnreferencedFile{Path: file.Path, Size: file.Size}), true
 			}
 		}
 	}
 	unmatched := slices.Sorted(maps.Keys(isUnmatched))
 	if len(unmatched) > 0 && !isUnreadable {
-		problem := api.NewProblem(http.StatusUnprocessableEntity, "nothing was hidden: %d of %d patterns, such as %+.200q, match no file besides playlists and segments in any version of video %q",
+		problem := api.NewProblem(http.StatusUnprocessableEntity, "nothing was hidden: %d of %d patterns, such as %+.200q, match no file of any version of video %q, except playlists and what they reference, which every stream can fetch",
 			len(unmatched), len(patterns), unmatched[0], e.Versions[0].Record.ID)
 		problem.Unmatched = unmatched
 		return result, problem

@@ -25,7 +25,7 @@ func (f *fixture) testHideOfUnmatchedPathFails(t *testing.T) {
 	_, err := f.client.PurgeVersions(t.Context(), "unmatched", client.Precondition{})
 	require.NoError(t, err)
 	require.Zero(t, hidePaths("notes.txt").exitCode, "a repeated hide of a purged version's file")
-	for _, path := range []string{"poster.jpeg", "cover.jpg", "0.ts"} {
+	for _, path := range []string{"poster.jpeg", "cover.jpg", "0.ts", "content.key"} {
 		require.Contains(t, hidePaths(path).stderr, path)
 		require.Equal(t, 1, hidePaths(path).exitCode)
 	}
@@ -38,7 +38,12 @@ func (f *fixture) testHideOfUnmatchedPathFails(t *testing.T) {
 	f.requireSuccess(t, "files", "hide", "unmatched", "--pattern=still[1].jpg")
 	require.Equal(t, []string{"poster.jpg"}, f.listPublicPaths(t, "unmatched"))
 
-	f.putEncryptedPackage(t, "unmatched-other?public=*", "a.jpg")
+	require.Equal(t, 1, f.runCommand(t, nil, "files", "publish", "unmatched", "--pattern=cover.jpg").exitCode)
+
+	f.putEncryptedPackage(t, "unmatched-other?public=*&public=content.key", "a.jpg")
+	require.Contains(t, f.runCommand(t, nil, "files", "hide", "unmatched-other", "--pattern=*.key").stderr, `streams can still fetch ["content.key"]`)
+	require.Contains(t, f.putEncryptedPackage(t, "unmatched-other?public=*", "a.jpg").Warnings,
+		`1 files, such as "content.key", were hidden in this video before, but a playlist references them, so every stream can fetch them`)
 	require.Equal(t, 1, f.runCommand(t, nil, "files", "hide", "--prefix=unmatched", "--pattern=postr.jpg").exitCode)
 	f.requireSuccess(t, "files", "hide", "--prefix=unmatched", "--pattern=poster.jpg")
 	require.Empty(t, f.listPublicPaths(t, "unmatched"))
