@@ -123,6 +123,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 ## Testing and measuring
 
 - [fault-checking](fault-checking.md): Checking the guarantees from recorded histories.
+- [ci-speed](ci-speed.md): CI as concurrent jobs, and stored data instead of old executables.
 - [checking-read-replicas](checking-read-replicas.md): The independent check of read replicas, forwarding and the new rebuild.
 - [checking-takedowns-and-open-files](checking-takedowns-and-open-files.md): The check of their fixes, of open files, and at the admission limit.
 - [model-test](model-test.md): A model-based test of recovery, and what it found.

@@ -1,0 +1,30 @@
+# CI as concurrent jobs
+
+## Problem
+
+CI took 26 minutes on 32 cores. It ran nine `go test` commands in sequence and built three old releases. Most multi-process tests wait for real timers, so most cores were idle.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| One `go test -race -p 8 ./...` | About 8 minutes for that stage alone. Packages start in alphabetical order, so the longest start last. |
+| Jobs, longest first, seven at a time | 740 s on 24 cores beside other work, with 9,700 CPU seconds. `test/operations` took 598 s and `internal/controller/recovery` over 6 minutes, because their tests ran in sequence. |
+| The same, with `t.Parallel` in those packages | Chosen. The recovery package takes 57 s. |
+| Cores of its own for each job | Not built. A job's demand comes in bursts, and tests had failed on 8 saturated cores. |
+| A nightly tier for mutants and browsers | Rejected: no check may leave CI. |
+
+- Everything is compiled first, so that no compiler competes with a timeout. Linters, mutants and simulations need only CPU time, and run at the lowest priority.
+- Tests shared one path for the node executable, which kept the race build and the mutants from running beside them. The path now depends on `GOFLAGS`.
+- `-short` skips whatever builds the executable or needs an external program. That is decided in two functions, not in each test.
+
+## Old releases
+
+Stored data was tested by building each release. `test/storeddata` has archives of 90 to 170 kB instead: the directories after a crash, a backup, and the digests of what the release itself served.
+They are written by the release's own `vodstore up`; the earlier test created credentials and members with the new code. They have no keys, which would expire.
+No video is deleted after the backup, because its markers would expire after 90 days and the test with them. Only v0.7.0 is still built, for the rolling upgrade.
+
+## What failed
+
+- The first concurrent run found a data race in a test's proxy. A member of another test dialled a reused port before the test had set a flag.
+- Wrong guess: that the `GetFormatLevel` procedure could go with the controller's loop that called it. A controller of v0.7.0 resets the level of a node that lacks it, and the cluster would never have reached level 5.
