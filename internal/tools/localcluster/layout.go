@@ -51,6 +51,8 @@ func (c *Cluster) planProcesses(config Config) error {
 				return err
 			}
 		}
+	} else if err := c.checkMemberDirectories(loaded); err != nil {
+		return err
 	}
 	tokens, err := loaded.ReadSecrets(credentials.TokensFile)
 	if err != nil {
@@ -115,6 +117,18 @@ func (c *Cluster) planProcesses(config Config) error {
 		addProcess(cluster.RoleStorage, index, ports.allocateAddress(1), flags...)
 	}
 	return ports.err
+}
+
+// checkMemberDirectories fails if no member has data, because they would wait without end.
+func (c *Cluster) checkMemberDirectories(loaded *credentials.Credentials) error {
+	for _, member := range loaded.Members {
+		entries, _ := os.ReadDir(c.getDataDirectory(member.Name)) // The member reports any error but absence.
+		if slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasPrefix(entry.Name(), "shard-") }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the catalog in %s is lost: run vodstore catalog init --restore --credentials %s --name NAME --data-dir %s for each NAME from metadata-0 to metadata-%d, and start again to rebuild it from the storage nodes",
+		c.Directory, c.CredentialsDirectory, c.getDataDirectory("NAME"), len(loaded.Members)-1)
 }
 
 // prepareCredentials assigns this run's addresses to the metadata members.

@@ -55,3 +55,11 @@ func TestStorageNodesAfterAGapInTheIndexesStart(t *testing.T) {
 	}
 	require.Equal(t, []string{"storage-11", "storage-13"}, names[11:])
 }
+
+func TestLostCatalogIsNamedBeforeAnyProcessStarts(t *testing.T) {
+	directory := t.TempDir()
+	createCredentials(t, directory, "metadata-", "127.0.0.1")
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "data", "storage-0"), 0o700))
+	_, err := localcluster.Start(t.Context(), localcluster.Config{Executable: "/bin/false", Directory: directory, BasePort: testcluster.ReservePorts(t)})
+	require.ErrorContains(t, err, "catalog init --restore")
+}
