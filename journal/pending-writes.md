@@ -34,6 +34,21 @@ Expiry would have caused such writes during every storage outage, so each pass f
 - A removal that has its 5 markers but misses its range of nodes is visible, and stays pending. Drained nodes that were switched off would otherwise block listings.
 - A write that changes nothing, and a retry that finds its receipt, still repeat the video's markers: v0.7.0 may have committed the first attempt without a pending key.
 
+## Cost
+
+`go run ./test/requestcost ./vodstore` ran v0.7.0 and the later commit alternately on an idle 32-core AMD EPYC VM. That commit also has this release's other changes.
+
+| Request | One client, median in ms: v0.7.0 | `b5562861` | 32 clients, requests/s: v0.7.0 | `b5562861` |
+| --- | --- | --- | --- | --- |
+| Upload of 16 KiB | 15.8, 18.9, 17.1 | 18.3, 18.7, 23.7 | 415, 407, 371 | 381, 367, 263 |
+| Delete | 8.8, 10.2, 9.7 | 11.2, 12.1, 13.3 | 781, 859, 732 | 617, 643, 450 |
+| Lookup | 1.21, 1.50, 1.20 | 1.12, 1.17, 1.66 | 7,662, 8,010, 7,116 | 8,034, 6,982, 6,336 |
+| Listing of 10 | 3.6, 4.1, 4.0 | 3.6, 3.9, 4.0 | 3,117, 3,185, 2,742 | 3,172, 2,770, 2,417 |
+
+In the last run of the later commit, the VM waited 55 s for its host's processors, against at most 7 s in the others. A write takes about 2 ms longer: a commit, and a read that the
+write needed before too. By the medians, deletes lose 21% of their throughput and uploads 10%. Lookups lose 9% and listings 11%, but their ranges overlap.
+Deleting the pending keys of concurrent writes in one transaction could recover a part of that, and was not tried.
+
 ## Rejected
 
 - Reading the revision before a pending write would keep lookups available. Compaction ends that after minutes, and it would serve a video whose delete is pending.
