@@ -88,8 +88,8 @@ func (s *server) keepRegistration(ctx context.Context) {
 }
 
 // needsRegistration reports whether the registry is known to have another address for this node, or
-// to have lost the node. A node that an operator has removed stays removed. One whose ID a rebuild has
-// reassigned stops serving.
+// to have lost the node. A node that knows of its drain stays removed, and one that was retired unawares
+// registers for a salvage. One whose ID a rebuild has reassigned stops serving.
 func (s *server) needsRegistration(ctx context.Context) bool {
 	client, err := catalog.Open(s.Credentials)
 	if err != nil {
@@ -105,7 +105,8 @@ func (s *server) needsRegistration(ctx context.Context) bool {
 		return true
 	} else if errors.Is(err, catalog.ErrNotFound) && !own.IsLeaving() {
 		fence, err := client.GetFence(ctx)
-		return err == nil && fence.Incarnation != incarnation
+		retired, _ := client.ListRetiredNodes(ctx) // The next check repeats a failure.
+		return retired.Contains(own.ID) || err == nil && fence.Incarnation != incarnation
 	}
 	return err == nil && (stored.Address != s.Address || stored.ID < own.ID)
 }
