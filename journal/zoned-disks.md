@@ -1,0 +1,51 @@
+# Zones on the emulated disk, and how to reach the outer ones
+
+**Problem.** The simulation gains 23% from replicas on the outer cylinders. The emulated disk had one rate, and placed each file by a hash, which no product can influence.
+
+## The drive
+
+| Source | Outer | Middle | Inner | Inner over outer |
+| --- | --- | --- | --- | --- |
+| HGST HUH721212AL5200, 12 TB, 7,200 rpm: the output of FreeBSD's `diskinfo -ctv` in a public server log | 238.8 MB/s | 202.0 | 127.9 | **0.54** |
+| [Hitachi Deskstar 7K500 specification](https://www.easymanua.ls/hitachi/hds725050kla360/manual?p=31), table 10, sustained reads in zones 0 and 29 | 64.8 | | 31.0 | 0.48 |
+| The emulation at a mean of 196 MB/s | 254.5 | 204.6 | 137.5 | 0.54 |
+
+The search found no data sheet of a 16 TB drive with an inner rate. The first source came without its address; it contains the text `inside:        102400 kbytes in   0.819735 sec`.
+
+A cylinder's rate and capacity are proportional to its radius, so the rate at the fraction p of the addresses is the outer one times √(1 − p(1 − 0.54²)). In the middle that gives 0.80 of the outer rate,
+against the measured 0.85. Reading the whole disk takes as long as without zones. Seek times still follow the distance in addresses, which slightly overstates them in the outer part.
+
+## A file's position
+
+| Option | Verdict |
+| --- | --- |
+| Replicas are outer by definition, or by a flag of the file | A gain that no file system need allow. |
+| By directory | True only on XFS; see below. |
+| **The address of the file's first extent, from FIEMAP** | Chosen. Seek order already used it on real disks. `cluster.fill` gives each node a real file system. |
+
+A file that has not been opened for reading, or whose file system has no FIEMAP, lies at its hash. Later extents are ignored.
+With real addresses the files also cover only the used part of the disk, which shortens seeks: that is a change of the emulation, not a gain.
+
+## Keeping files in the low addresses
+
+`test/bench/extent_placement.py` ran once on Linux 7.3, with sparse images of 1 TiB and files of 16 to 512 MiB. Fragments fill 62.5%, then replicas 30%. XFS has 15 allocation groups, as at 16 TB.
+Cells give the share of the replicas' bytes in the outer third, and their percentages in each tenth of the addresses.
+
+| Method | ext4 | XFS |
+| --- | --- | --- |
+| One directory, as today | **0%**: 0 0 0 0 0 0 21 32 32 14 | **0%**: 0 0 0 0 0 0 23 33 33 10 |
+| Directories chosen by inode number | **0%**: 0 0 0 0 10 33 33 25 0 0 | 100%: 30 33 33 4 0 0 0 0 0 0; 1.00 extents a file |
+| Placeholders reserve the outer third; one is deleted before each allocation | 89%: 33 32 24 0 0 0 0 0 6 4; 1.24 extents | 87%: 33 19 33 1 0 0 0 0 0 13; 1.00 extents |
+| **Placeholders of 1 GiB, overwritten in place** | 100%: 33 33 33 1 0 0 0 0 0 0; 2.03 extents | 100%: 33 33 33 0 0 0 0 0 0 0; 1.01 extents |
+| The same, reserved after the fragments were stored | Room for 0.2% of the disk | No room |
+| `EXT4_IOC_MOVE_EXT` from a placeholder; only 0.1% of the disk was moved | 100%; 1.10 extents | Not supported |
+
+After every method, deleting the replicas and placeholders let fragments fill the disk: 37.4% more on ext4, and 35.9% on XFS.
+
+- **Today's order is the worst one.** Both file systems fill a new disk from the outside, so fragments take the fast zones and replicas the slow ones.
+- **Placeholders work on both.** `storage format` can allocate all free space, keep the files whose extents are outer, and delete the rest. To yield space, delete the innermost one.
+- **Deleting a placeholder before each allocation is the small change,** because a replica stays an ordinary file. Nothing guarantees the address: check it by FIEMAP and retry. Concurrent uploads, which were not tested, can take the gap.
+- **Overwriting in place is exact,** but needs several replicas in a file, or one placeholder for each size.
+- **A disk that is already filled has no outer space.** It must first rewrite the fragments that lie there, about half of its 10 TB.
+
+An aged file system, and a scaled one whose files are a thousandth of these, may allocate differently.
