@@ -182,7 +182,7 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 	description := g.describeVideo(&video.Placement{Record: result.Record})
 	description.Replaced = describeVersion(result.Replaced)
 	playback.AddManifestFields(description, result.Manifest)
-	if len(upload.PublicPatterns) > 0 || upload.KeepsPublicPatterns {
+	if result.Manifest.Package != nil {
 		g.updateFileWarnings(ctx, description)
 	}
 	return description, nil
