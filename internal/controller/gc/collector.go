@@ -267,7 +267,8 @@ func (c *Collector) DeleteCopies(ctx context.Context, keys map[video.NodeID][]vi
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for id, nodeKeys := range keys {
-		if c.config.Fleet.GetView().Get(id).Mode == cluster.ModeRetired {
+		// A retired node that runs v0.7.0 registers as active and unlisted, until the publisher corrects that.
+		if server := c.config.Fleet.GetView().Get(id); server.Mode == cluster.ModeRetired || server.Mode == cluster.ModeActive && server.IsUnlisted {
 			continue
 		}
 		group.Go(func() {
