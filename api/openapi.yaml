@@ -783,6 +783,7 @@ components:
       properties:
         hidden: {$ref: "#/components/schemas/UnreferencedFiles"}
         unlisted: {type: boolean, description: "The hide is in effect, but its files could not be listed or its patterns checked."}
+        referenced: {type: array, items: {type: string}, description: "Up to 100 matching files that a playlist references. They lose their file links, but streams still fetch them."}
         stored_versions_only: {type: boolean, description: "A node still runs v0.7.0, so the hide does not apply to later uploads."}
     Origin:
       type: object

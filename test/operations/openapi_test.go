@@ -145,7 +145,8 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	}
 	call("purgeVersion", http.StatusConflict, "", "")
 	call("setPublicFiles", http.StatusNoContent, "", `{"patterns": ["*.jpg"]}`)
-	call("hideFiles", http.StatusOK, "", `{"patterns": ["*.jpg"]}`)
+	call("hideFiles", http.StatusUnprocessableEntity, "", `{"patterns": ["*.jpg"]}`)
+	call("hideFiles", http.StatusOK, "", `{"patterns": []}`)
 	call("listTracks", http.StatusConflict, "", "")
 	call("putTrack", http.StatusBadRequest, "", "WEBVTT", "Content-Type", "application/octet-stream")
 	call("setTrackAttributes", http.StatusBadRequest, "", "")
