@@ -7,7 +7,7 @@
 **Cause** The scanner ignored continuity counters. Damaged frames and the pictures that depend on them are served, and Chromium does not conceal decoding errors.
 
 **Fix** The stream is remuxed without the incomplete audio frames, and without the pictures from the loss to the next intact keyframe. The warning remains.
-A gap at the start of a picture removes nothing if the previous packet had stuffing or the counter restarts at 0, and the time step is regular. If most pictures have a loss, the counters are taken for wrong and none is dropped. If the remux refuses the file, it is served as before.
+A gap at the start of a picture removes nothing if the previous packet had stuffing or the counter restarts at 0, and the time step is regular. If most pictures are incomplete, the counters are taken for wrong and none is dropped. If the remux refuses the file, it is served as before.
 
 Files of 12 s lost 1, 7, 16 or 200 packets at a random position. These played to the end in hls.js:
 
@@ -24,5 +24,18 @@ Files of 12 s lost 1, 7, 16 or 200 packets at a random position. These played to
 
 **What failed** After a recovery point, pictures still name the references of the previous GOP, so dropping those made Chromium fail there, also in two files that play without the repair. Rejected without a trial: 422, which would refuse files that play.
 
-A second sample in hls.js: of 37 files with 1, 3 or 30 losses, 8 played to the end before and 34 do now. Of 41 joins of recordings that were cut at random packets, 12 did and 40 do.
-The first rule kept all pictures if most would be dropped, and 28 of the 37 played; dropping only the incomplete ones in that case gained one.
+## How much to drop
+
+Chromium needs the dependent pictures dropped, but ffmpeg and other players that conceal errors had shown them all.
+
+| Rule | 37 files with 1, 3 or 30 losses that hls.js played to the end | Cost |
+| --- | --- | --- |
+| No repair | 8 | |
+| Drop nothing if most pictures would go | 28 | |
+| Always drop up to the keyframe | 34 | A second model-run check found that one lost packet froze a recording with a single keyframe from 1 s to its end |
+| **Drop up to a keyframe within 5 s, unless most pictures would go; otherwise only incomplete ones** | 26 of another 37: 24 of 25 with 1 or 3 losses, 2 of 12 with 30 | Chromium still stops after heavy loss, or a loss early in a long GOP |
+
+Of 41 joins of recordings that were cut at random packets, 12 played before and 40 with the first rule; 32 of another 33 play with the last.
+
+That check also found two undamaged files that lost pictures: concatenated segments of a variable frame rate, cut within GOPs, whose irregular step at a restarted counter was taken for a loss, and a stream with a duplicate packet, which the standard allows.
+A restarted counter now needs a jump of the timestamps to count, a duplicate is skipped, and no picture is dropped without a warning. Counters that are wrong in a few places still cannot be told from losses: 20 such gaps cost 14 of 600 pictures and distorted 163.

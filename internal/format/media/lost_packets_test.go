@@ -81,3 +81,44 @@ func TestDamagedStreamIsAcceptedIfTheRemuxRefusesIt(t *testing.T) {
 	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
 	require.Contains(t, stored.Warnings[0], "browsers may stop")
 }
+
+func TestDuplicatePacketIsSkipped(t *testing.T) {
+	for _, index := range []int{15, 16, 17} {
+		packets := listPicturePackets()
+		stored := storePackets(t, slices.Insert(packets, index, packets[index]))
+		require.Empty(t, stored.Warnings)
+		samples := stored.demuxRendition(t, 0).Samples
+		require.Len(t, samples, 24)
+		require.Equal(t, samples[1].Size, samples[5].Size, "index %d", index)
+	}
+}
+
+func TestSegmentMayRestartItsCounterAfterAnIrregularStep(t *testing.T) {
+	packets := slices.Delete(listPicturePackets(), 3*5, 3*6)
+	for index, packet := range packets[3*5:] {
+		packet[3] = packet[3]&0xf0 | byte(index&15)
+	}
+	stored := storePackets(t, slices.Insert(packets, 3*5, buildTransportStream(0x1b, 0, 0)))
+	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
+	require.Empty(t, stored.Warnings)
+}
+
+func TestPicturesThatAreDroppedAtAJoinGetAWarning(t *testing.T) {
+	stored := storePackets(t, slices.Replace(listPicturePackets(), 3*5, 3*6, buildTransportStream(0x1b, 0, 0)))
+	require.Len(t, stored.demuxRendition(t, 0).Samples, 21)
+	require.Contains(t, strings.Join(stored.Warnings, "\n"), "pictures lack their references")
+}
+
+func TestRepairFreezesThePictureOnlyBriefly(t *testing.T) {
+	longGOP := listPicturePackets()
+	for _, index := range []int{4, 8} { // The first GOP lasts 6 s.
+		copy(longGOP[3*index], bytes.Replace(longGOP[3*index], []byte("\x00\x00\x01\x65"), []byte("\x00\x00\x01\x41"), 1))
+	}
+	require.Len(t, storePackets(t, slices.Delete(longGOP, 4, 5)).demuxRendition(t, 0).Samples, 23)
+
+	frequent := listPicturePackets()
+	for index := 21; index > 0; index -= 4 {
+		frequent = slices.Delete(frequent, 3*index+1, 3*index+2)
+	}
+	require.Len(t, storePackets(t, frequent).demuxRendition(t, 0).Samples, 24-6)
+}

@@ -1,6 +1,14 @@
 package mpegts
 
-import "github.com/sovira/vodstore/internal/format/media/track"
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// maxDuplicateCount bounds the memory for the duplicate packets of a stream. Further ones count as damage.
+const maxDuplicateCount = 1 << 20
 
 // continuityState describes the previous packet of a stream.
 type continuityState struct {
@@ -9,11 +17,13 @@ type continuityState struct {
 	hasCounter, isCounting, hasStuffing bool
 	// lacksReference is set in Scan from a loss of whole pictures until the next one is classified.
 	lacksReference bool
+	// duplicateOffsets are those of the packets that repeat the previous one, in order.
+	duplicateOffsets []int64
 }
 
 // counterGap describes the continuity counter of a packet.
 type counterGap struct {
-	exists bool
+	exists, isDuplicate bool
 	// isRestart means that the counter is 0, and isAfterEnd that the previous packet ended its PES packet.
 	isRestart, isAfterEnd bool
 	// isJoin means that the packet starts a PES packet after a PAT, as in concatenated segments and recordings.
@@ -33,6 +43,10 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 		state.hasCounter = state.hasCounter && counter == state.counter
 	default:
 		step := (counter - state.counter) & 15
+		if step == 0 && state.isCounting && len(state.duplicateOffsets) < maxDuplicateCount && s.repeatsPacket(p, state.offset) {
+			state.duplicateOffsets = append(state.duplicateOffsets, p.offset)
+			return counterGap{isDuplicate: true}
+		}
 		gap := counterGap{
 			// Some multiplexers do not count at all.
 			exists:    state.hasCounter && current.packetCount > 0 && (step > 1 || step == 0 && state.isCounting && !p.startsUnit),
@@ -44,6 +58,12 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 	return counterGap{}
 }
 
+// repeatsPacket reports whether p has the payload of the packet at offset, as ISO 13818-1 allows once.
+func (s *scanner) repeatsPacket(p *packet, offset int64) bool {
+	previous := make([]byte, PacketBytes)
+	return track.ReadFull(s.reader.source, previous, offset) == nil && bytes.HasSuffix(previous, p.payload)
+}
+
 // handleCounterGap decides which frames a gap before the current packet has damaged. It precedes the use of the payload.
 func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp bool) {
 	isTruncated := !hasTimestamp || len(current.frames.pending) > 0
@@ -51,12 +71,14 @@ func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp
 		isComplete := gap.isAfterEnd || gap.isRestart && (gap.isJoin || current.hasRegularStep)
 		isTruncated = !hasTimestamp || !isComplete
 	}
+	// At a variable frame rate, a segment that restarts its counter may begin with any step.
+	lacksReference := current == s.video && !current.hasRegularStep && (!gap.isRestart || current.hasJumped)
 	if isTruncated || !gap.isJoin {
-		if s.lossCount++; s.lossCount == 1 {
-			s.firstLossOffset = current.continuity.offset
-		}
+		s.lossCount, s.firstLossOffset = s.lossCount+1, cmp.Or(s.firstLossOffset, current.continuity.offset)
+	} else if lacksReference {
+		s.firstJoinOffset = cmp.Or(s.firstJoinOffset, current.continuity.offset)
 	}
-	switch lacksReference := current == s.video && !current.hasRegularStep; {
+	switch {
 	case !isTruncated && !lacksReference:
 	case current.collector == nil:
 		s.hasDamagedFrames, current.continuity.lacksReference = s.hasDamagedFrames || isTruncated, lacksReference
@@ -68,6 +90,9 @@ func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp
 }
 
 func (s *scanner) warnAboutLostPackets() {
+	if s.lossCount == 0 && s.hasDroppedPictures { // A recording begins within a GOP.
+		s.AddWarning("pictures lack their references after a join, first at or after offset %d, and are not served", s.firstJoinOffset)
+	}
 	if s.lossCount == 0 {
 		return
 	}

@@ -6,6 +6,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
+// maxFrozenSeconds bounds the pictures that are dropped although they are complete.
+const maxFrozenSeconds = 5
+
 // pictureDamage records which pictures lost packets have made undecodable.
 type pictureDamage struct {
 	// pending are the losses in pictures that are not complete yet.
@@ -40,17 +43,22 @@ func (d *pictureDamage) assignLosses(sampleIndex int, end int64) {
 	}
 }
 
-// removeUndecodablePictures drops the samples from each loss up to the next intact keyframe, because browsers stop at a
-// decoding error. It keeps all and returns false if none would remain, or if most have a loss, where the counters are probably wrong.
+// removeUndecodablePictures drops the samples from each loss up to the next intact keyframe, because Chromium stops at a
+// decoding error. Other players conceal one, so it drops only the incomplete samples if the picture would be frozen for
+// long. It keeps all and returns false if most are incomplete, where the counters are probably wrong.
 func (c *sampleCollector) removeUndecodablePictures() (isRepaired bool) {
 	t := c.stream.Track
 	if len(c.damage.isIncomplete) == 0 {
 		return true
 	}
+	isDropped := c.damage.findUndecodable(t.Samples)
 	// After a recovery point of H.264, pictures still name those of the previous GOP, and Chromium fails if they are missing.
-	keepsDependents := t.Signals.HasOpenGOP && c.stream.getSyntax() == track.H264
-	isDropped, droppedCount := c.damage.findUndecodable(t.Samples, keepsDependents)
-	if 2*len(c.damage.isIncomplete) > len(t.Samples) || droppedCount == len(t.Samples) {
+	if t.Signals.HasOpenGOP && c.stream.getSyntax() == track.H264 || isMostlyTrue(isDropped) {
+		for index := range isDropped {
+			isDropped[index] = c.damage.isIncomplete[index]
+		}
+	}
+	if isMostlyTrue(isDropped) {
 		return false
 	}
 	var droppedTicks int64
@@ -72,20 +80,39 @@ func (c *sampleCollector) removeUndecodablePictures() (isRepaired bool) {
 	return true
 }
 
-func (d *pictureDamage) findUndecodable(samples []track.Sample, keepsDependents bool) (isDropped []bool, droppedCount int) {
+func isMostlyTrue(flags []bool) bool {
+	trueCount := 0
+	for _, flag := range flags {
+		trueCount += int(track.ConvertFlag(flag))
+	}
+	return 2*trueCount > len(flags)
+}
+
+// findUndecodable marks each incomplete sample, and those from a loss to the next intact keyframe if they last at most maxFrozenSeconds.
+func (d *pictureDamage) findUndecodable(samples []track.Sample) (isDropped []bool) {
 	isDropped = make([]bool, len(samples))
-	isBroken, decodeTime, resumeTime := false, int64(0), int64(math.MinInt64)
+	firstBrokenIndex, brokenTime, decodeTime, resumeTime := -1, int64(0), int64(0), int64(math.MinInt64)
+	dropBroken := func(end int) (isShort bool) {
+		isShort = firstBrokenIndex >= 0 && decodeTime-brokenTime <= maxFrozenSeconds*timescale
+		for index := firstBrokenIndex; isShort && index < end; index++ {
+			isDropped[index] = true
+		}
+		firstBrokenIndex = -1
+		return isShort
+	}
 	for index, sample := range samples {
 		presentationTime := decodeTime + int64(sample.CompositionOffset)
 		isIncomplete, hasLoss := d.isIncomplete[index]
-		if isBroken = isBroken || hasLoss; isBroken && sample.IsSync && !isIncomplete {
-			isBroken, resumeTime = false, presentationTime
+		if hasLoss && firstBrokenIndex < 0 {
+			firstBrokenIndex, brokenTime = index, decodeTime
+		}
+		if sample.IsSync && !isIncomplete && dropBroken(index) {
+			resumeTime = presentationTime
 		}
 		// In an open GOP, the pictures that are shown before the keyframe refer to the previous GOP.
-		if isDropped[index] = isIncomplete || !keepsDependents && (isBroken || presentationTime < resumeTime); isDropped[index] {
-			droppedCount++
-		}
+		isDropped[index] = isIncomplete || presentationTime < resumeTime
 		decodeTime += int64(sample.Duration)
 	}
-	return isDropped, droppedCount
+	dropBroken(len(samples))
+	return isDropped
 }

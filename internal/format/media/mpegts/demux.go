@@ -3,6 +3,7 @@ package mpegts
 import (
 	"io"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/sovira/vodstore/internal/format/media/track"
@@ -25,7 +26,9 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 		if err := s.video.collector.finishVideo(); err != nil {
 			return nil, err
 		}
+		sampleCount := len(s.video.Samples)
 		s.isRepaired = s.video.collector.removeUndecodablePictures()
+		s.hasDroppedPictures = len(s.video.Samples) < sampleCount
 		// Otherwise the remux would skip all audio before the first keyframe.
 		for t := s.video; t.isAdded && len(t.Samples) > 0 && !t.Samples[0].IsSync; {
 			t.StartTime, t.Samples = t.StartTime+int64(t.Samples[0].Duration), t.Samples[1:]
@@ -119,6 +122,8 @@ func (c *sampleCollector) visitPayload(start, end int64, visit track.ExtentFunc)
 	offset := from.payloadOffset
 	return c.scanner.reader.visitPackets(from.sourceOffset, c.scanner.size, func(p *packet) (isDone bool, err error) {
 		if p.pid != c.stream.Number {
+			return false, nil
+		} else if _, isDuplicate := slices.BinarySearch(c.stream.continuity.duplicateOffsets, p.offset); isDuplicate {
 			return false, nil
 		}
 		_, payload := p.splitPESHeader()

@@ -53,6 +53,8 @@ type stream struct {
 	packetCount               int
 	// hasRegularStep means that the step to the current PES packet resembles the previous step.
 	hasRegularStep bool
+	// hasJumped means that the current PES packet is the first after a time shift.
+	hasJumped bool
 	// delay is the presentation time of the current PES packet minus time.
 	delay, firstKeyframeDelay, maxPresentationTime int64
 	// shiftCount is the number of time shifts before the current PES packet.
@@ -100,10 +102,10 @@ type scanner struct {
 	// lookaheadEnd is the offset at which the last search for audio after a possible join ended.
 	lookaheadEnd int64
 	// associationOffset is that of the last PAT packet.
-	associationOffset, firstLossOffset int64
-	lossCount                          int
+	associationOffset, firstLossOffset, firstJoinOffset int64
+	lossCount                                           int
 	// isRepaired means that the samples omit the damaged frames.
-	isRepaired bool
+	isRepaired, hasDroppedPictures bool
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
@@ -194,7 +196,8 @@ func (s *scanner) readPacket(p *packet) error {
 		s.isCutInGOP = true
 		s.addBoundary(here)
 	}
-	if index < 0 || len(p.payload) == 0 {
+	s.hasDamagedFrames = s.hasDamagedFrames || gap.isDuplicate // Browsers would decode its payload twice.
+	if index < 0 || len(p.payload) == 0 || gap.isDuplicate {
 		return nil
 	}
 	current := s.streams[index]

@@ -65,7 +65,7 @@ func (s *scanner) advanceTime(current *stream, sourceTime int64, p *packet, gap 
 			return err
 		}
 	}
-	if current == s.video && current.shiftCount < len(s.shifts) && current.packetCount > 0 {
+	if current.hasJumped = current.shiftCount < len(s.shifts); current == s.video && current.hasJumped && current.packetCount > 0 {
 		s.hasPictureGap = s.hasPictureGap || subtractTimes(time, expectedTime) > toleratedPictureGapSeconds*timescale
 	}
 	current.shiftCount = len(s.shifts)
