@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"testing"
@@ -137,5 +138,18 @@ func TestIntactNodeRegainsItsIDFromAnEmptyNode(t *testing.T) {
 		f.setDownNodes(0, 0)
 		require.Nil(f, f.runRebuilder())
 		require.Equal(f, record.Homes, f.requireCurrent(record).Homes)
+	})
+}
+
+func TestPublisherLeavesAReplacedCatalogEmpty(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		backup, publisher := f.writeBackup(), &Publisher{Fleet: f.pollFleet(), Logger: discardLogger}
+		view := publisher.Fleet.GetView()
+		f.startEmptyCatalog()
+		publisher.Catalog = f.catalog
+		require.NoError(f, publisher.updateRoster(f.Context(), view))
+		_, err := f.catalog.RestoreBackup(f.Context(), "cluster", bytes.NewReader(backup))
+		require.NoError(f, err)
 	})
 }
