@@ -31,7 +31,8 @@ Expiry would have caused such writes during every storage outage, so each pass f
 - Reads within a write are not checked. The write ends by publishing all pending writes of its ID, also before a 404 or 412.
 - The key is deleted on the request's path. That replaces the final read of the history. Otherwise a read after a write would often send the markers again.
 - The key has the markers themselves. Deriving them from the state is what had needed checkpoints and the scan of notices. A large list of public files is therefore in its transaction twice, and the members accept 4 MiB.
-- A removal that has its 5 markers but misses its range of nodes is visible, and stays pending. Drained nodes that were switched off would otherwise block listings.
+- A removal that has its 5 markers but misses its range of nodes is published, and its key moves to `unspread/`. Only takedowns, the purge hook and the controller wait for that.
+  At first it stayed pending, and with 29 of 41 nodes drained and paused, every lookup of its ID took 5 s and every upload got 503.
 - A write that changes nothing, and a retry that finds its receipt, still repeat the video's markers: v0.7.0 may have committed the first attempt without a pending key.
 
 ## Cost

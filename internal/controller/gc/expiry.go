@@ -71,7 +71,7 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 					return err
 				}
 				err := c.config.Catalog.PurgeVersions(ctx, expired)
-				if errors.Is(err, catalog.ErrTooFewMarkers) && !errors.Is(err, catalog.ErrTooFewInRange) {
+				if errors.Is(err, catalog.ErrTooFewMarkers) {
 					hasFailedMarkers.Store(true)
 				}
 				return catalog.SkipDecodeError(ctx, err)

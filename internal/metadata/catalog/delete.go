@@ -33,6 +33,7 @@ type videoDelete struct {
 }
 
 func (d *videoDelete) runDelete(ctx context.Context) error {
+	getHistory(ctx).requiresRange = true
 	err := d.updateOnce(ctx, d.id, &Receipt{IsDelete: true}, d.prepareCommit)
 	if d.isDuringRebuild {
 		ctx = bypassRebuildGate(ctx)

@@ -26,6 +26,8 @@ func beginHistory() clientv3.Op { return clientv3.OpPut(historyKey, rand.Text())
 type history struct {
 	id          string // the value of historyKey, or "" before the first loss
 	incarnation uint64
+	// requiresRange is set by a takedown, which is acknowledged only once every removal of its video has reached its range.
+	requiresRange bool
 	// hasPendingWrite is set by the commit of a change with markers.
 	hasPendingWrite atomic.Bool
 }
@@ -94,6 +96,7 @@ func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(contex
 // because the request may repeat one that v0.7.0 has committed without markers and without a pending write.
 func (c *Catalog) RunRepeatableWrite(ctx context.Context, id string, write func(context.Context) error) error {
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		getHistory(ctx).requiresRange = true
 		if err := write(ctx); err != nil || getHistory(ctx).hasPendingWrite.Load() {
 			return err
 		}

@@ -21,6 +21,8 @@ import (
 const (
 	// pendingPrefix + <id>!<random> holds a MarkerBatch.
 	pendingPrefix = "pending/"
+	// unspreadPrefix replaces pendingPrefix in the key of a published removal that has got ErrTooFewInRange.
+	unspreadPrefix = "unspread/"
 	// pendingSeparator precedes every character of an ID, so the keys are in the order of their IDs.
 	pendingSeparator          = "!"
 	maxConcurrentPublications = 32
@@ -91,11 +93,7 @@ func (s *shard) runPublishedRead(ctx context.Context, read func(context.Context)
 	return s.forEachPendingVideo(ctx, ranges, func(ctx context.Context, entries []*mvccpb.KeyValue) error {
 		// The starts of a popular video must not each send the markers.
 		result := s.publications.DoChan(getHistory(ctx).id+string(entries[len(entries)-1].Key), func() (any, error) {
-			err := s.publishEntries(context.WithoutCancel(ctx), entries)
-			if errors.Is(err, ErrTooFewInRange) {
-				err = s.checkHistory(context.WithoutCancel(ctx), getHistory(ctx))
-			}
-			return nil, err
+			return nil, s.publishEntries(context.WithoutCancel(ctx), entries)
 		})
 		select {
 		case shared := <-result:
@@ -106,20 +104,24 @@ func (s *shard) runPublishedRead(ctx context.Context, read func(context.Context)
 	})
 }
 
-// PublishPendingWrites returns nil once the markers of all writes of id that were committed before the call are stored.
+// PublishPendingWrites returns nil once the markers of all writes of id that were committed before the call are stored, removals in their range.
 func (c *Catalog) PublishPendingWrites(ctx context.Context, id string) error {
-	return c.runConfirmed(ctx, id, func(context.Context) error { return nil })
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		getHistory(ctx).requiresRange = true
+		return nil
+	})
 }
 
 // PublishAbandonedWrites publishes those pending writes of a shard that are among previousKeys, and returns the argument of the next call.
 func (c *Catalog) PublishAbandonedWrites(ctx context.Context, shardIndex int, previousKeys map[string]bool) (map[string]bool, error) {
 	keys, isAbandoned := map[string]bool{}, map[string]bool{}
-	err := c.shards[shardIndex].scan(ctx, pendingPrefix, func(entry *mvccpb.KeyValue) error {
+	addKey := func(entry *mvccpb.KeyValue) error {
 		if keys[string(entry.Key)] = true; previousKeys[string(entry.Key)] {
 			isAbandoned[parsePendingID(entry.Key)] = true
 		}
 		return nil
-	})
+	}
+	err := cmp.Or(c.shards[shardIndex].scan(ctx, pendingPrefix, addKey), c.shards[shardIndex].scan(ctx, unspreadPrefix, addKey))
 	var publications errgroup.Group
 	publications.SetLimit(maxConcurrentPublications)
 	for id := range isAbandoned {
@@ -140,7 +142,11 @@ func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[st
 
 // publishWrites publishes the pending writes of id. It must run within runConfirmed.
 func (s *shard) publishWrites(ctx context.Context, id string) error {
-	return s.forEachPendingVideo(bypassRebuildGate(ctx), []keyRange{getPendingRange(id)}, s.publishEntries)
+	ranges := []keyRange{getPendingRange(id)}
+	if getHistory(ctx).requiresRange {
+		ranges = append(ranges, getPrefixRange(unspreadPrefix+id+pendingSeparator))
+	}
+	return s.forEachPendingVideo(bypassRebuildGate(ctx), ranges, s.publishEntries)
 }
 
 // forEachPendingVideo calls publish with the entries of each video in ranges, in commit order. It
@@ -177,8 +183,8 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 	if s.catalog.markerWriter == nil {
 		return fmt.Errorf("%w (video %q; this process sends no markers)", ErrTooFewMarkers, parsePendingID(entries[0].Key))
 	}
-	var rangeErr error // A reader ignores it, so the later writes are still sent. Their keys remain.
-	for chunk := range slices.Chunk(entries, entriesPerBatch) {
+	var rangeErr error
+	for chunk := range slices.Chunk(entries, entriesPerBatch/2) {
 		batches, err := s.decodeBatches(ctx, chunk)
 		for index := 0; index < len(batches) && err == nil; index++ {
 			if err = s.catalog.writeCommitMarkers(ctx, batches[index]); errors.Is(err, ErrTooFewInRange) {
@@ -187,19 +193,30 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 		}
 		if err != nil { // The nodes reject the markers of an earlier incarnation.
 			return cmp.Or(s.checkHistory(ctx, getHistory(ctx)), err)
-		} else if rangeErr != nil {
-			continue
 		}
 		// update requires the history of ctx, so no rebuild has begun before the markers were stored.
-		deletion := &change{}
-		for _, entry := range chunk {
-			deletion.operations = append(deletion.operations, clientv3.OpDelete(string(entry.Key)))
-		}
-		if err := s.update(WithAttempt(ctx, nil), func(context.Context) (*change, error) { return deletion, nil }); err != nil {
+		next := newPublication(chunk, rangeErr == nil)
+		if err := s.update(WithAttempt(ctx, nil), func(context.Context) (*change, error) { return next, nil }); err != nil {
 			return err
 		}
 	}
+	if !getHistory(ctx).requiresRange {
+		return nil
+	}
 	return rangeErr
+}
+
+// newPublication returns the change that follows the markers of entries.
+func newPublication(entries []*mvccpb.KeyValue, isRangeComplete bool) *change {
+	next := &change{}
+	for _, entry := range entries {
+		if suffix, isPending := strings.CutPrefix(string(entry.Key), pendingPrefix); isRangeComplete {
+			next.operations = append(next.operations, clientv3.OpDelete(string(entry.Key)))
+		} else if isPending {
+			next.operations = append(next.operations, clientv3.OpDelete(string(entry.Key)), clientv3.OpPut(unspreadPrefix+suffix, string(entry.Value)))
+		}
+	}
+	return next
 }
 
 // decodeBatches joins the consecutive batches that only the witnesses receive, such as those of a large purge.

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,10 +187,30 @@ func TestReaderRefusesAWriteThatARecoveryMayHaveMissed(t *testing.T) {
 
 func TestRemovalThatMissesItsRangeIsVisibleButNotAcknowledged(t *testing.T) {
 	runWithPendingFixture(t, func(f *pendingFixture) {
-		f.writer.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error { return catalog.ErrTooFewInRange })
+		removalCount := 0
+		f.writer.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+			if !slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
+				return nil
+			}
+			removalCount++
+			return catalog.ErrTooFewInRange
+		})
 		f.failDelete()
+		removalCount = 0
 		require.ErrorIs(f, getError(f.writer.GetVideo(f.Context(), "pilot")), catalog.ErrNotFound)
+		require.NoError(f, catalogtest.Commit(f.Context(), f.writer, catalogtest.NewRecord("pilot", 1)))
+		require.Zero(f, removalCount, "a reader or an upload must not wait for the range")
 		require.ErrorIs(f, f.writer.PublishPendingWrites(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
+		require.ErrorIs(f, getError(f.writer.PurgeRetainedVersions(f.Context(), "pilot", nil, video.Precondition{})), catalog.ErrTooFewMarkers)
+
+		var keys map[string]bool
+		for range 3 {
+			var err error
+			keys, err = f.reader.PublishAbandonedWrites(f.Context(), 0, keys)
+			require.NoError(f, err)
+		}
+		require.Empty(f, keys)
+		require.True(f, f.markers[0].IsDeleted)
 	})
 }
 
