@@ -6,6 +6,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Config struct {
 type Settings struct {
 	Policy  policy.Policy  `default:"full" help:"Placement and read policy; the same on all gateways and controllers."`
 	Planner planner.Config `embed:""`
+	// ExtraCopyFraction is nil for the default.
+	ExtraCopyFraction *float64 `help:"Limit on extra copies and read replicas, as a fraction of the stored bytes (default: read replicas use the free space, and extra copies 0.05)."`
 
 	RepairDelay        time.Duration `default:"60s" help:"How long a storage node may be down, or a disk hung, before its fragments are rebuilt. Endangered videos do not wait."`
 	MoveGrace          time.Duration `default:"15s" help:"How long a moved fragment or removed extra copy stays readable at its old location."`
@@ -55,7 +58,12 @@ func (s Settings) validate() error {
 		return fmt.Errorf("invalid durations --repair-delay %s --move-grace %s --audit-interval %s --tombstone-retention %s: expected the first two to be at least 0 and the others positive",
 			s.RepairDelay, s.MoveGrace, s.AuditInterval, s.TombstoneRetention)
 	}
-	return s.Planner.Validate()
+	return s.getPlannerConfig().Validate()
+}
+
+func (s Settings) getPlannerConfig() planner.Config {
+	s.Planner.ExtraCopyFraction = *cmp.Or(s.ExtraCopyFraction, &planner.DefaultConfig.ExtraCopyFraction)
+	return s.Planner
 }
 
 // Process is a controller across its terms.

@@ -66,7 +66,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, m
 		Catalog: leadership, Fleet: l.fleet, Verifier: l.verifier, Observer: observer, Logger: logger, MoveGrace: settings.MoveGrace,
 	})
 	l.planning = &planningLoop{
-		planner: planner.New(settings.Planner, settings.Policy), premieres: newPremiereLoader(leadership, logger),
+		planner: planner.New(settings.getPlannerConfig(), settings.Policy), premieres: newPremiereLoader(leadership, logger),
 		fleet: l.fleet, peers: l.peers, mover: l.mover, placements: &placementLoader{loadBatch: l.mover.LoadPlacements}, planSeconds: metrics.planSeconds,
 	}
 	l.repairer = repair.New(repair.Config{
@@ -86,7 +86,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, m
 		RecordScan: metrics.recordScan, MaxInterval: settings.AuditInterval,
 	})
 	l.replicas = replicas.New(replicas.Config{
-		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Logger: logger, IsEnabled: settings.Policy.Replicas, BudgetFraction: settings.Planner.ExtraCopyFraction,
+		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Logger: logger, IsEnabled: settings.Policy.Replicas, BudgetFraction: settings.ExtraCopyFraction,
 		GetCrowdBytes: func() int64 { return l.planning.planner.GetStatistics().ExtraBytes },
 		IsRepairing:   func() bool { return l.repairer.GetProgress().QueuedCount > 0 }, IsRecovering: l.collector.IsSuspended,
 	})

@@ -60,8 +60,7 @@ func TestReplicasFollowTheFleet(t *testing.T) {
 
 	c.drain(13)
 	c.setDown(true, 14)
-	c.update(func() { c.getNode(15).disk.FreeBytes = 1 })
-	for _, node := range []video.NodeID{13, 14, 15} {
+	for _, node := range []video.NodeID{13, 14} {
 		waitForReplicas(node, 0, 0)
 	}
 	c.waitUntilConverged(0)

@@ -67,7 +67,9 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 	report(counter, "truncated_windows_total", "Windows that were shortened for lack of memory.", float64(windows.TruncatedCount))
 	report(gauge, "copies", "Fragment files.", float64(store.CopyCount))
 	report(gauge, "damaged_copies", "Fragment files that failed a checksum or a read.", float64(store.DamagedCount))
-	report(gauge, "stored_bytes", "Size of all fragment files.", float64(store.StoredBytes))
+	report(gauge, "stored_bytes", "Size of all fragment files, without read replicas.", float64(store.StoredBytes))
+	report(gauge, "replica_bytes", "Size of the read replicas on writable disks.", float64(store.ReplicaBytes))
+	report(counter, "evicted_replicas_total", "Read replicas that were deleted to make room for other copies.", float64(store.EvictedReplicaCount))
 	report(gauge, "open_files", "Fragment files that are cached open.", float64(store.OpenFileCount))
 	flashBytes, _ := s.sumFlashBytes()
 	report(gauge, "flash_cache_bytes", "Size of the ranges on flash.", float64(flashBytes))
@@ -95,7 +97,7 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 		}
 		report(gauge, "disk_available", "1 unless the disk is hung or has failed.", available)
 		report(gauge, "disk_writable", "1 if the disk accepts new copies.", writable)
-		report(gauge, "disk_free_bytes", "Free space above the reserve.", float64(disk.FreeBytes))
+		report(gauge, "disk_free_bytes", "Space above the reserve that is unused or holds read replicas.", float64(disk.FreeBytes))
 		report(gauge, "disk_total_bytes", "Size of the file system.", float64(disk.TotalBytes))
 	}
 }

@@ -190,6 +190,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 		FileSystem: fileSystem, Directories: s.config.DataDir, AutoFormat: s.config.AutoFormat, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
 		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
+		RetireReplicas: s.retireReplicas,
 		LoadKnownDirectories: func(hasNodeID func() bool) (map[string]cluster.DataDirectory, error) {
 			defer func() { startedAt = time.Now() }()
 			return s.loadDirectories(ctx, hasNodeID)

@@ -81,7 +81,7 @@ func (f *fixture) playFirstSegment(t require.TestingT, id string) {
 
 func TestReplicasFollowPopularityAndFaults(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 14, "--repair-delay=1s")
+	f := startFixture(t, 14, "--repair-delay=1s", "--extra-copy-fraction=0.05")
 	f.injectAll(seekingDisk)
 	f.uploadVideos(40)
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {

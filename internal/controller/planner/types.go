@@ -12,8 +12,9 @@ import (
 
 // Config holds the operator's settings.
 type Config struct {
-	TailWeight        float64 `default:"0.5" help:"Weight of the stall tail bound against the mean stall bound, from 0 to 1."`
-	ExtraCopyFraction float64 `default:"0.05" help:"Limit on extra copies and read replicas, as a fraction of the stored bytes."`
+	TailWeight float64 `default:"0.5" help:"Weight of the stall tail bound against the mean stall bound, from 0 to 1."`
+	// ExtraCopyFraction of the stored bytes limits the copies for crowds.
+	ExtraCopyFraction float64 `kong:"-"`
 	// AdmissionReserve keeps P4 through a lasting rise of each viewer's cost by 1/(1-AdmissionReserve).
 	// journal/bugs/viewers_change_behavior.md has the measurements behind the default.
 	AdmissionReserve float64 `default:"0.2" help:"Fraction of the capacity that admission keeps free, for repeated pauses of servers and for viewers who begin to seek or switch renditions more often."`

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
 const oldNodeCount = 20
@@ -124,7 +125,7 @@ func TestMovesAvoidNodesThatAreDownLeavingOrFilling(t *testing.T) {
 	l := newPlacedLibrary(oldNodeCount+3, 0)
 	down, leaving, filling := &l.view.ByID[oldNodeCount+1], &l.view.ByID[oldNodeCount+2], &l.view.ByID[oldNodeCount+3]
 	down.Level, leaving.Mode = health.Down, cluster.ModeDraining
-	setFreeBytes(filling, int64(spareFraction*float64(filling.Status.StoredBytes))+spareBytes)
+	setFreeBytes(filling, int64(replica.SpareFraction*float64(filling.Status.StoredBytes))+spareBytes)
 	l.applyMoves(t, 0)
 	used := l.sumUsage()
 	require.Zero(t, used.nodes[down.ID].count+used.nodes[leaving.ID].count)

@@ -50,15 +50,13 @@ func (c changes) countAddedBytes(placement *video.Placement) (byteCount int64) {
 	return byteCount
 }
 
-// planChanges compares the version's replicas with the ranking. Those that mustMove accepts are removed in any case.
-func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range, views float64, mustMove func(video.Copy) bool) (planned changes) {
+// planChanges compares the version's replicas with the ranking.
+func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range, views float64) (planned changes) {
 	files := r.listFiles(placement, ranges, views)
 	var unmatched []video.Copy
 	for _, extra := range placement.Extras {
 		switch index := slices.Index(files, extra.Objects); {
 		case !extra.IsReplica():
-		case mustMove(extra):
-			planned.removals = append(planned.removals, extra)
 		case index >= 0:
 			files[index] = video.ObjectSet{}
 		default:

@@ -9,9 +9,6 @@ import (
 const (
 	// minSeekSeconds separates the positioning time of a disk, without its hiccups, from that of flash.
 	minSeekSeconds = 0.0007
-	// A node drops its replicas when its free space is under fullFraction of its stored bytes, and gets
-	// new ones only while spareFraction remains.
-	fullFraction, spareFraction = 0.02, 0.05
 	// Idle disks allow tasksPerIdleDisk concurrent tasks each. From busyUtilization up, disksPerBusyTask disks share one.
 	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
 	maxConcurrentTasks                                  = 512
@@ -19,10 +16,13 @@ const (
 
 // fleetSummary describes the storage nodes. The counts and the means are of those that are up.
 type fleetSummary struct {
-	nodeCount, diskCount         int
-	fullNodeCount, lostNodeCount int
-	flashBytes                   int64
-	utilization                  float64
+	nodeCount, diskCount int
+	lostNodeCount        int
+	// spaceBytes is the result of sumSpaceBytes.
+	spaceBytes             float64
+	hasNodeWithoutEviction bool
+	flashBytes             int64
+	utilization            float64
 	// hasRoom means that some node accepts replicas.
 	hasRoom bool
 	// disk averages the nodes that ask for windows, and prefersWindows means that most nodes do.
@@ -34,10 +34,11 @@ func countDisks(server *health.Server) int { return max(len(server.Status.Queues
 
 func summarizeFleet(view *health.View) (fleet fleetSummary) {
 	var slowDisks []model.Disk
+	fleet.spaceBytes = sumSpaceBytes(view)
 	for _, server := range view.Registered {
-		if fleet.flashBytes += server.Status.FlashBytes; isFull(server) {
-			fleet.fullNodeCount++
-		} else if server.Level == health.Lost || server.IsLeaving() {
+		fleet.flashBytes += server.Status.FlashBytes
+		fleet.hasNodeWithoutEviction = fleet.hasNodeWithoutEviction || server.FormatLevel < evictionFormatLevel
+		if server.Level == health.Lost || server.IsLeaving() {
 			fleet.lostNodeCount++
 		}
 		if !server.IsUp() {
@@ -69,22 +70,6 @@ func (f *fleetSummary) getIdleFraction(isRepairing bool) float64 {
 // getTaskLimit is never 0, because a fleet that is saturated for lack of replicas needs them most.
 func (f *fleetSummary) getTaskLimit(idleFraction float64) float64 {
 	return min((1.0/disksPerBusyTask+tasksPerIdleDisk*idleFraction*idleFraction*idleFraction)*float64(max(f.diskCount, 1)), maxConcurrentTasks)
-}
-
-// isFull does not use Status.FreeBytes, which is also 0 while a node refuses copies for another reason.
-func isFull(server *health.Server) bool {
-	var freeBytes int64
-	for _, disk := range server.Status.Disks {
-		if disk.State.IsUnavailable() {
-			return false
-		}
-		freeBytes += disk.FreeBytes
-	}
-	return server.IsUp() && float64(freeBytes) < fullFraction*float64(server.Status.StoredBytes)
-}
-
-func acceptsReplica(server *health.Server, byteCount int64) bool {
-	return server.CanStore(byteCount + int64(spareFraction*float64(server.Status.StoredBytes)))
 }
 
 // isReadable reports whether the homes can supply a replica. If not, existing ones may hold the only instance of an object.

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -32,7 +33,8 @@ type Config struct {
 	// Without IsEnabled, existing replicas are removed.
 	IsEnabled bool
 	// BudgetFraction of the homes' bytes is shared with the copies for crowds, which take precedence.
-	BudgetFraction float64
+	// With nil, only the free space limits the replicas.
+	BudgetFraction *float64
 	GetCrowdBytes  func() int64
 	// IsRepairing reports whether repairs need the idle disk time.
 	IsRepairing func() bool
@@ -121,12 +123,12 @@ func (o *Optimizer) updateFleet() {
 
 func (o *Optimizer) findObstacle(fleet *fleetSummary) string {
 	switch {
-	case !o.config.IsEnabled || o.config.BudgetFraction == 0:
+	case !o.config.IsEnabled || o.config.BudgetFraction != nil && *o.config.BudgetFraction == 0:
 		return "they are turned off by --policy or --extra-copy-fraction"
 	case !fleet.prefersWindows || !o.popularity.hasDisk():
 		return "the storage nodes have measured no seeks"
 	case !fleet.hasRoom:
-		return fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*spareFraction)
+		return fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*replica.SpareFraction)
 	case o.config.IsRecovering():
 		return "the catalog is being recovered"
 	}

@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -67,17 +66,14 @@ type taskFinder struct {
 }
 
 func (f *taskFinder) considerVersion(version assessedVersion) {
-	isOnFullNode := func(stored video.Copy) bool { return isFull(f.view.Get(stored.Node)) }
-	planned := f.ranking.planChanges(version.Placement, version.ranges, version.views, isOnFullNode)
+	planned := f.ranking.planChanges(version.Placement, version.ranges, version.views)
 	isNeeded := len(planned.removals) > 0 || f.canCreate && (len(planned.additions) > 0 || needsRuns(version.Placement))
 	if !isNeeded || !isReadable(version.Placement, f.view) {
 		return
 	}
 	f.foundCount++
 	next := newTask(&version.Record, version.views)
-	if slices.ContainsFunc(planned.removals, isOnFullNode) {
-		next.priority = math.Inf(1)
-	} else if planned.countAddedBytes(version.Placement) < 0 {
+	if planned.countAddedBytes(version.Placement) < 0 {
 		next.priority = -1 / (1 + version.views)
 	}
 	if f.tasks = append(f.tasks, next); len(f.tasks) == 2*maxPassTasks {

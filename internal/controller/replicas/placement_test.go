@@ -47,7 +47,6 @@ func TestLoadFollowsSpeedAndAvoidsNodesThatAreFilling(t *testing.T) {
 	setFreeBytes(&view.ByID[5], 1e7)
 	used := placeReplicas(view, 700, nodeUsage{count: 1, bytes: 1000, diskLoad: 1}, math.MaxInt64)
 	require.Equal(t, []int64{200, 100, 400, 0, 0}, []int64{used[1].count, used[2].count, used[3].count, used[4].count, used[5].count})
-	require.Equal(t, []bool{false, true}, []bool{isFull(&view.ByID[4]), isFull(&view.ByID[5])})
 }
 
 func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
@@ -84,7 +83,7 @@ func TestReplicasNeedSeeksAndFreeSpace(t *testing.T) {
 	flash, disks := summarizeFleet(view), summarizeFleet(newView(3))
 	require.Equal(t, []bool{false, true}, []bool{flash.isSeeking(), disks.isSeeking()})
 
-	o := New(Config{IsEnabled: true, BudgetFraction: 0.05, IsRecovering: func() bool { return false }})
+	o := New(Config{IsEnabled: true, BudgetFraction: new(0.05), IsRecovering: func() bool { return false }})
 	require.Contains(t, o.findObstacle(&flash), "no seeks")
 	o.popularity.setDisk(disks.disk)
 	require.Empty(t, o.findObstacle(&disks))

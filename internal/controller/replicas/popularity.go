@@ -137,6 +137,13 @@ func (p *popularity) hasDisk() bool {
 	return p.summary.Disk != nil
 }
 
+// getDisk requires hasDisk.
+func (p *popularity) getDisk() model.Disk {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return *p.summary.Disk
+}
+
 // buildModel requires hasDisk.
 func (p *popularity) buildModel() *replica.Model {
 	p.mutex.RLock()

@@ -57,8 +57,6 @@ func (l *library) sumTotals() *catalogTotals {
 	return totals
 }
 
-func isNeverMoved(video.Copy) bool { return false }
-
 // runPass returns the fractions of the budget that were written, and that are in use afterwards.
 func (l *library) runPass(budgetFraction float64) (written, used float64) {
 	const diskCount = 48
@@ -67,7 +65,7 @@ func (l *library) runPass(budgetFraction float64) (written, used float64) {
 	budget := budgetFraction * float64(totals.storedBytes)
 	l.threshold = totals.scores.findThreshold(int64(budget))
 	for _, version := range l.versions {
-		planned := l.planChanges(version.Placement, version.ranges, version.views, isNeverMoved)
+		planned := l.planChanges(version.Placement, version.ranges, version.views)
 		for _, next := range planned.additions {
 			next.target.ID = video.NewCopyID()
 			version.Extras, planned.removals = append(version.Extras, next.target), append(planned.removals, next.replaced)
@@ -128,16 +126,12 @@ func TestNoiseCausesFewWritesAndTheBudgetHolds(t *testing.T) {
 	}
 }
 
-func TestReplicasLeaveFullNodesAndReplacedVersions(t *testing.T) {
+func TestReplicasLeaveReplacedVersions(t *testing.T) {
 	l := newLibrary(20)
 	l.runPass(0.05)
 	version := l.versions[0]
 	replicas := slices.Clone(version.Extras)
 	version.Extras = append(version.Extras, video.Copy{Node: 3, Fragment: 2, ID: 1, Range: video.ObjectRange{Count: 9}})
-	moved := l.planChanges(version.Placement, version.ranges, version.views, func(video.Copy) bool { return true })
-	require.Equal(t, replicas, moved.removals)
-	require.Len(t, moved.additions, len(replicas))
-
 	version.ExpiresAt = time.Unix(1, 0)
-	require.Equal(t, changes{removals: replicas}, l.planChanges(version.Placement, version.ranges, new(popularity).estimateViews(&version.Record, 20), isNeverMoved))
+	require.Equal(t, changes{removals: replicas}, l.planChanges(version.Placement, version.ranges, new(popularity).estimateViews(&version.Record, 20)))
 }

@@ -43,9 +43,11 @@ type syntheticCatalog struct {
 	readCount atomic.Int64
 }
 
+var replicaFraction = flag.Float64("replica-fraction", 0.05, "space for replicas in the benchmarks, as a fraction of the stored bytes")
+
 func newSyntheticCatalog(videoCount, shardCount, nodeCount int) *syntheticCatalog {
 	c := &syntheticCatalog{
-		Optimizer: New(Config{IsEnabled: true, BudgetFraction: 0.05, GetCrowdBytes: func() int64 { return 0 }}),
+		Optimizer: New(Config{IsEnabled: true, BudgetFraction: replicaFraction, GetCrowdBytes: func() int64 { return 0 }}),
 		view:      newView(nodeCount), videoCount: videoCount, shardCount: shardCount, ladders: newLibrary(6).versions, knownRunCount: videoCount,
 	}
 	c.scanner = c
@@ -53,6 +55,7 @@ func newSyntheticCatalog(videoCount, shardCount, nodeCount int) *syntheticCatalo
 		ladder.Homes, ladder.CreatedAt = catalogtest.NewRecord("", 1).Homes, time.Unix(1, 0)
 	}
 	c.popularity.setDisk(hardDisk)
+	c.fleet.Store(&fleetState{fleetSummary: fleetSummary{spaceBytes: math.Inf(1)}})
 	counts := api.ViewCounts{PeriodSeconds: viewLifetime.Seconds()}
 	for index := range videoCount {
 		if counts.Views = append(counts.Views, api.VideoViews{ID: formatVideoID(index), Views: c.getViews(index)}); len(counts.Views) == api.MaxViewCounts || index == videoCount-1 {
@@ -160,6 +163,12 @@ func BenchmarkSyntheticPass(b *testing.B) {
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "retained-MB")
 	b.ReportMetric(float64(c.readCount.Load()), "records")
+	const sampleCount = 10_000
+	sectionBytes := 0
+	for index := range sampleCount {
+		sectionBytes += len(catalog.EncodeReplicaSection(c.generatePlacement(index * (c.videoCount / sampleCount))))
+	}
+	b.ReportMetric(float64(sectionBytes)/sampleCount, "section-bytes")
 }
 
 // BenchmarkStoredPass measures a pass together with a metadata member in the same process. Run it with -benchtime 1x.

@@ -17,14 +17,14 @@ const (
 
 // passConditions are the inputs whose change calls for an early pass.
 type passConditions struct {
-	obstacle                     string
-	loadCount, flashBytes        int64
-	fullNodeCount, lostNodeCount int
+	obstacle              string
+	loadCount, flashBytes int64
+	lostNodeCount         int
 }
 
 func (o *Optimizer) getPassConditions() passConditions {
 	fleet := o.fleet.Load()
-	return passConditions{fleet.obstacle, o.loadCount.Load(), fleet.flashBytes, fleet.fullNodeCount, fleet.lostNodeCount}
+	return passConditions{fleet.obstacle, o.loadCount.Load(), fleet.flashBytes, fleet.lostNodeCount}
 }
 
 // passResult is immutable.

@@ -104,7 +104,7 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 	if last.conditions.loadCount != o.loadCount.Load() {
 		return nil // The threshold belongs to other counts.
 	}
-	planned := ranked.planChanges(placement, version.ranges, version.views, func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) })
+	planned := ranked.planChanges(placement, version.ranges, version.views)
 	for _, removed := range planned.removals {
 		if err := o.removeReplica(ctx, &version, removed, version.estimateNodeUsage(ranked, removed)); err != nil {
 			return err

@@ -70,13 +70,6 @@ func (o *Optimizer) sampleCatalog(ctx context.Context, ranked *ranking) (totals 
 	return totals, float64(o.scanner.ShardCount()) / float64(shardCount), err
 }
 
-func (o *Optimizer) getBudgetBytes(storedBytes float64) int64 {
-	if !o.config.IsEnabled {
-		return 0
-	}
-	return max(0, int64(o.config.BudgetFraction*storedBytes)-o.config.GetCrowdBytes())
-}
-
 // rankCatalog finds the thresholds. Scores depend a little on the totals of the previous ranking,
 // so it scans again if those have changed much.
 func (o *Optimizer) rankCatalog(ctx context.Context, previous ranking, fleet fleetSummary) (*ranking, error) {
@@ -99,7 +92,7 @@ func (o *Optimizer) rankCatalog(ctx context.Context, previous ranking, fleet fle
 			continue
 		}
 		next.budgetBytes, next.flashThreshold = o.getBudgetBytes(storedBytes), flashThreshold
-		next.threshold = totals.scores.findThreshold(int64(rankedFraction * float64(next.budgetBytes) * rankedShare))
+		next.threshold = max(computeMinScore(o.popularity.getDisk()), totals.scores.findThreshold(int64(rankedFraction*float64(next.budgetBytes)*rankedShare)))
 		return &next, nil
 	}
 }

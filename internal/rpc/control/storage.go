@@ -65,9 +65,11 @@ type StorageStatus struct {
 	QueueLength   int
 	FragmentReads uint64
 	CopyCount     int
-	StoredBytes   int64
+	StoredBytes   int64 // without read replicas
 	FreeBytes     int64 // on writable disks; 0 when the node cannot accept copies
-	Disks         []DiskStatus
+	// ReplicaBytes is the part of FreeBytes that read replicas hold until other copies need it.
+	ReplicaBytes int64
+	Disks        []DiskStatus
 	// Damaged lists copies that failed a checksum or a read, until they are deleted.
 	Damaged []StoredCopy
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -26,13 +27,14 @@ const (
 type DiskStatus struct {
 	Path       string
 	TotalBytes int64
-	FreeBytes  int64 // above the reserve
-	Error      error // why the disk is not writable; nil if it is
-	State      api.DiskState
+	// FreeBytes is the space for other copies than read replicas: what is unused above the reserve, plus ReplicaBytes.
+	FreeBytes, ReplicaBytes int64
+	Error                   error // why the disk is not writable; nil if it is
+	State                   api.DiskState
 	// UnavailableFor is the time since the disk hung or failed.
 	UnavailableFor time.Duration
 	CopyCount      int
-	StoredBytes    int64
+	StoredBytes    int64 // without ReplicaBytes
 }
 
 // disk is one data directory.
@@ -46,6 +48,7 @@ type disk struct {
 	freeBytes  atomic.Int64          // above the reserve; negative when the reserve is in use
 	failure    atomic.Pointer[error] // why writes fail
 
+	evictionLock   *semaphore.Weighted
 	calls          callTracker
 	session        atomic.Pointer[diskSession]
 	probeCount     atomic.Uint64
@@ -209,7 +212,8 @@ func isOutOfSpace(err error) bool {
 }
 
 func (d *disk) getStatus() DiskStatus {
-	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), FreeBytes: max(0, d.freeBytes.Load())}
+	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), ReplicaBytes: d.getReplicaBytes()}
+	status.FreeBytes = max(0, d.freeBytes.Load()+status.ReplicaBytes)
 	if outage := d.getOutage(); outage != nil {
 		status.Error, status.UnavailableFor = outage, time.Since(outage.startedAt)
 	} else if failure := d.failure.Load(); failure != nil {

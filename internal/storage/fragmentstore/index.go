@@ -48,10 +48,9 @@ const indexBucketCount = 1024
 // index maps keys to files. Versions are random, so their first bits spread the records evenly
 // over sorted buckets, which take half the memory of a map. The zero value is empty.
 type index struct {
-	buckets     [indexBucketCount][]record
-	count       int
-	storedBytes int64
-	// byDisk divides count and storedBytes by entry.diskIndex.
+	buckets [indexBucketCount][]record
+	count   int
+	// byDisk is indexed by entry.diskIndex.
 	byDisk     [math.MaxUint8 + 1]diskUsage
 	generation uint8
 }
@@ -59,13 +58,18 @@ type index struct {
 type diskUsage struct {
 	copyCount   int
 	storedBytes int64
+	// replicaBytes is the part of storedBytes in read replicas.
+	replicaBytes int64
 }
 
 // addUsage counts the file of stored once more, or once less if sign is -1.
-func (i *index) addUsage(stored entry, sign int) {
-	byteCount, usage := int64(sign)*stored.getSize(), &i.byDisk[stored.diskIndex]
-	i.count, i.storedBytes = i.count+sign, i.storedBytes+byteCount
+func (i *index) addUsage(stored record, sign int) {
+	byteCount, usage := int64(sign)*stored.entry.getSize(), &i.byDisk[stored.entry.diskIndex]
+	i.count += sign
 	usage.copyCount, usage.storedBytes = usage.copyCount+sign, usage.storedBytes+byteCount
+	if stored.key.unpack().IsReplica() {
+		usage.replicaBytes += byteCount
+	}
 }
 
 // search returns the bucket of key, and the position at which key is or belongs.
@@ -100,7 +104,7 @@ func (i *index) isCurrent(key video.CopyKey, observed entry) bool {
 func (i *index) put(key video.CopyKey, diskIndex int, size int64) {
 	bucket, position, found := i.search(packKey(key))
 	if found {
-		i.addUsage((*bucket)[position].entry, -1)
+		i.addUsage((*bucket)[position], -1)
 	} else {
 		if length := len(*bucket); length == cap(*bucket) {
 			*bucket = append(make([]record, 0, length+length/8+4), *bucket...) // append would double it.
@@ -114,12 +118,12 @@ func (i *index) put(key video.CopyKey, diskIndex int, size int64) {
 	}
 	updated.diskIndex, updated.generation, updated.size[4] = uint8(diskIndex), i.generation, byte(size>>32)
 	binary.LittleEndian.PutUint32(updated.size[:], uint32(size))
-	i.addUsage(*updated, 1)
+	i.addUsage((*bucket)[position], 1)
 }
 
 func (i *index) remove(key video.CopyKey) {
 	if bucket, position, found := i.search(packKey(key)); found {
-		i.addUsage((*bucket)[position].entry, -1)
+		i.addUsage((*bucket)[position], -1)
 		*bucket = slices.Delete(*bucket, position, position+1)
 	}
 }

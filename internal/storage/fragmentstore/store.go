@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"golang.org/x/sync/semaphore"
 )
 
 var (
@@ -50,6 +51,9 @@ type Config struct {
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads
 	Logger       *slog.Logger
+	// RetireReplicas returns those of keys that no record will reference again, also with an error. The
+	// store then deletes them, to make room for other copies. With nil, it evicts nothing.
+	RetireReplicas func(ctx context.Context, keys []video.CopyKey) (retired []video.CopyKey, err error)
 	// ScheduleMetadataRead paces listings and KeepFilesOpen. nil runs them without pauses.
 	ScheduleMetadataRead MetadataScheduler
 }
@@ -61,6 +65,7 @@ type Store struct {
 	inventoryID   atomic.Uint64
 	nodeID        atomic.Uint32
 	readsDirectly atomic.Bool
+	evictedCount  atomic.Uint64
 	stopWatchdog  context.CancelFunc
 
 	mutex sync.RWMutex
@@ -100,7 +105,7 @@ func Open(config Config) (*Store, error) {
 	store.inventoryID.Store(rand.Uint64())
 	store.config.FileSystem = monitoredFileSystem{config.FileSystem, store}
 	for index, root := range config.Directories {
-		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName)}
+		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName), evictionLock: semaphore.NewWeighted(1)}
 		disk.session.Store(newDiskSession())
 		store.disks = append(store.disks, disk)
 	}
@@ -187,6 +192,7 @@ func (s *Store) removeFiles(disk *disk, keys []video.CopyKey) (failure error) {
 			failure = err
 		} else {
 			removed = append(removed, key)
+			disk.freeBytes.Add(entry.getSize()) // A write that waits for an eviction cannot wait for the next probe.
 		}
 	}
 	// The entries remain until the removal is durable, so that a retry repeats the sync.
@@ -223,9 +229,10 @@ type Status struct {
 	CopyCount     int
 	DamagedCount  int
 	OpenFileCount int
-	StoredBytes   int64
-	FreeBytes     int64 // on writable disks
-	Disks         []DiskStatus
+	// StoredBytes, and FreeBytes and ReplicaBytes of the writable disks, are sums of those of Disks.
+	StoredBytes, FreeBytes, ReplicaBytes int64
+	EvictedReplicaCount                  uint64
+	Disks                                []DiskStatus
 }
 
 // GetStatus performs no I/O.
@@ -233,16 +240,17 @@ func (s *Store) GetStatus() Status {
 	s.mutex.RLock()
 	status := Status{
 		InventoryID: s.inventoryID.Load(), CopyCount: s.index.count, DamagedCount: len(s.damaged),
-		OpenFileCount: s.countOpenFiles(), StoredBytes: s.index.storedBytes,
+		OpenFileCount: s.countOpenFiles(), EvictedReplicaCount: s.evictedCount.Load(),
 	}
 	usage := s.index.byDisk
 	s.mutex.RUnlock()
 	for _, disk := range s.disks {
 		diskStatus := disk.getStatus()
-		diskStatus.CopyCount, diskStatus.StoredBytes = usage[disk.index].copyCount, usage[disk.index].storedBytes
+		diskStatus.CopyCount, diskStatus.StoredBytes = usage[disk.index].copyCount, usage[disk.index].storedBytes-usage[disk.index].replicaBytes
+		status.StoredBytes += diskStatus.StoredBytes
 		status.Disks = append(status.Disks, diskStatus)
 		if diskStatus.Error == nil {
-			status.FreeBytes += diskStatus.FreeBytes
+			status.FreeBytes, status.ReplicaBytes = status.FreeBytes+diskStatus.FreeBytes, status.ReplicaBytes+diskStatus.ReplicaBytes
 		}
 	}
 	return status

@@ -80,7 +80,7 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 // createFile tries disks until one works; each failure excludes a disk from the next selection.
 func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err error) {
 	for range w.store.disks {
-		if w.disk, err = w.store.selectDisk(expectedBytes, preferredDisk); err != nil {
+		if w.disk, err = w.store.selectDisk(w.header.Key, expectedBytes, preferredDisk); err != nil {
 			return err
 		}
 		path := filepath.Join(w.disk.directory, w.temporaryName)
@@ -120,11 +120,15 @@ func (s *Store) isAbandonedFile(name string) bool {
 	return true
 }
 
-// selectDisk returns the preferred disk, or draws one in proportion to its free space.
-func (s *Store) selectDisk(expectedBytes int64, preferredDisk string) (selected *disk, err error) {
+// selectDisk returns the preferred disk, or draws one in proportion to its space for key.
+func (s *Store) selectDisk(key video.CopyKey, expectedBytes int64, preferredDisk string) (selected *disk, err error) {
 	var totalFreeBytes int64
 	for _, disk := range s.disks {
-		if status := disk.getStatus(); status.Error != nil || status.FreeBytes < expectedBytes {
+		status := disk.getStatus()
+		if key.IsReplica() {
+			status.FreeBytes -= status.ReplicaBytes
+		}
+		if status.Error != nil || status.FreeBytes < max(expectedBytes, 1) {
 			err = cmp.Or(status.Error, err)
 		} else if disk.root == preferredDisk {
 			return disk, nil
@@ -190,7 +194,7 @@ func (w *Writer) evictPagesBefore(end int64) {
 
 func (w *Writer) writeRange(data []byte, fileOffset int64) error {
 	if w.disk.freeBytes.Add(-int64(len(data))) < 0 {
-		w.cancel(fmt.Errorf("%w: %s is down to its reserve", ErrNoSpace, w.disk.root))
+		w.makeRoom()
 	}
 	if w.ctx.Err() != nil {
 		return context.Cause(w.ctx)
@@ -199,6 +203,17 @@ func (w *Writer) writeRange(data []byte, fileOffset int64) error {
 		_, err := w.file.WriteAt(data, fileOffset)
 		return err
 	})
+}
+
+// makeRoom evicts replicas until the disk has its reserve again, or fails the copy. A replica evicts no other.
+func (w *Writer) makeRoom() {
+	err := errNoReplicaLeft
+	if !w.header.Key.IsReplica() {
+		err = w.disk.evictReplicas(w.ctx, 0)
+	}
+	if err != nil {
+		w.cancel(fmt.Errorf("%w: %s is down to its reserve: %w", ErrNoSpace, w.disk.root, err))
+	}
 }
 
 // callDisk makes call visible to CheckProgress. An error fails the copy and the disk.

@@ -66,7 +66,7 @@ func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 	fraction, config.FlashBytes = ConvertBudgets(s)
 	fraction = cmp.Or(loadCorrectedBudget(s, config.Directory), fraction)
 	config.ExtraFlags = map[cluster.Role][]string{}
-	if !isLimitedBySpace(s) || fraction != planner.DefaultConfig.ExtraCopyFraction {
+	if !isLimitedBySpace(s) {
 		config.ExtraFlags[cluster.RoleController] = []string{fmt.Sprint(budgetFlag, fraction)}
 	}
 	// An --executable before v0.6.0 lacks this flag.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -22,8 +23,6 @@ import (
 )
 
 const (
-	// spareFraction of a server's stored bytes must stay free for it to get a replica.
-	spareFraction = 0.05
 	// reserveFraction is the default --reserve-bytes of a small disk. On a large one it is negligible.
 	reserveFraction = 0.02
 	// These do not shrink with byte_scale: a fragment file's header and last block, and its manifest's entries.
@@ -31,14 +30,9 @@ const (
 	inodesPerFragment                      = 8
 )
 
-// computeReplicaSpace returns the fraction of the library's stored bytes that cluster.fill leaves for replicas.
-func computeReplicaSpace(s *scenario.Scenario) float64 {
-	return 1/(s.Cluster.Fill*(1+spareFraction)) - 1
-}
-
 // isLimitedBySpace reports whether the disks are full before the replicas have spent their budget.
 func isLimitedBySpace(s *scenario.Scenario) bool {
-	return s.Cluster.Fill > 0 && computeReplicaSpace(s) < s.Cluster.ExtraCopyFraction
+	return s.Cluster.Fill > 0 && s.ComputeReplicaSpace() <= s.Cluster.ExtraCopyFraction
 }
 
 // loopDisks gives each storage node of a local cluster a file system in an image file, so that it
@@ -53,7 +47,7 @@ type loopDisks struct {
 
 // newLoopDisks converts the free space as ConvertBudgets converts a budget.
 func newLoopDisks(s *scenario.Scenario, directory string) *loopDisks {
-	generated, replicaFraction := workload.New(s), computeReplicaSpace(s)
+	generated, replicaFraction := workload.New(s), s.ComputeReplicaSpace()
 	if hasConvertedBudgets(s) {
 		filled := *s
 		filled.Cluster.ExtraCopyFraction = replicaFraction
@@ -75,7 +69,7 @@ func newLoopDisks(s *scenario.Scenario, directory string) *loopDisks {
 	slices.Sort(names)
 	disks := &loopDisks{directory: directory, fileSystem: s.Cluster.FileSystem, spaceBytes: map[string]int64{}}
 	disks.inodeCount = 1000 + inodesPerFragment*video.TotalFragments*len(generated.Videos)/len(names)
-	totalBytes := float64(storedBytes) * (1 + replicaFraction) * (1 + spareFraction) / (1 - reserveFraction)
+	totalBytes := float64(storedBytes) * (1 + replicaFraction) * (1 + replica.SpareFraction) / (1 - reserveFraction)
 	for nodeIndex, fleetIndex := range orderFleet(s) {
 		disks.spaceBytes[names[nodeIndex]] = int64(totalBytes * sizes[fleetIndex] / sizeSum)
 	}

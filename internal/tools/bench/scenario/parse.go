@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
 const (
@@ -65,7 +67,7 @@ func readLayers(path string, depth int) (layers [][]byte, err error) {
 func Parse(layers ...[]byte) (*Scenario, error) {
 	parsed := &Scenario{
 		Seed: 1, ByteScale: 1, Preroll: 5 * time.Second, Warmup: DefaultBuffer, Duration: 45 * time.Second,
-		Cluster: Cluster{Policy: "full", Gateways: 2, FileSystem: "ext4", ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction, AdmissionReserve: planner.DefaultConfig.AdmissionReserve},
+		Cluster: Cluster{Policy: "full", Gateways: 2, FileSystem: "ext4", ExtraCopyFraction: math.Inf(1), AdmissionReserve: planner.DefaultConfig.AdmissionReserve},
 		Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
 	}
 	for _, text := range layers {
@@ -107,7 +109,17 @@ func (s *Scenario) decodeLayer(text []byte) error {
 	return nil
 }
 
+// ComputeReplicaSpace returns the fraction of the library's stored bytes that cluster.fill leaves for replicas.
+func (s *Scenario) ComputeReplicaSpace() float64 {
+	return max(0, 1/(s.Cluster.Fill*(1+replica.SpareFraction))-1)
+}
+
 func (s *Scenario) applyDefaults() {
+	if fraction := &s.Cluster.ExtraCopyFraction; math.IsInf(*fraction, 1) {
+		if *fraction = planner.DefaultConfig.ExtraCopyFraction; s.Cluster.Fill > 0 {
+			*fraction = s.ComputeReplicaSpace()
+		}
+	}
 	for index := range s.Fleet {
 		group := &s.Fleet[index]
 		group.Channels, group.Slowest = cmp.Or(group.Channels, 1), cmp.Or(group.Slowest, group.Fastest)

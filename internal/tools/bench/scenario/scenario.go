@@ -70,7 +70,8 @@ type Cluster struct {
 	// MemoryPerViewer is divided among the storage nodes, except for GatewayMemoryShare of it.
 	MemoryPerViewer    bytesize.Size `yaml:"memory_per_viewer"`
 	GatewayMemoryShare float64       `yaml:"gateway_memory_share"`
-	// ExtraCopyFraction is the budget for replicas and extra copies, as a fraction of the stored bytes.
+	// ExtraCopyFraction is the budget for replicas and extra copies, as a fraction of the stored bytes. The default
+	// is what Fill leaves, and without Fill that of disks with 5% left.
 	ExtraCopyFraction float64 `yaml:"extra_copy_fraction"`
 	// AdmissionReserve is the controllers' --admission-reserve.
 	AdmissionReserve float64 `yaml:"admission_reserve"`

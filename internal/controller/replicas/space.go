@@ -1,0 +1,59 @@
+package replicas
+
+import (
+	"cmp"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/replica"
+)
+
+const (
+	// A replica must save the disk time of its creation within paybackPeriodCount periods of the view counts, which is a year.
+	paybackPeriodCount = 52
+	// evictionFormatLevel is that from which a storage node evicts replicas for other copies. While one
+	// lacks it, the replicas stay within unevictableFraction of the stored bytes.
+	evictionFormatLevel, unevictableFraction = 5, 0.05
+)
+
+// computeSpaceBytes returns the most bytes of replicas that the node accepts, including those that it has.
+func computeSpaceBytes(server *health.Server) float64 {
+	return max(0, float64(server.Status.FreeBytes)-replica.SpareFraction*float64(server.Status.StoredBytes)) / (1 + replica.SpareFraction)
+}
+
+func acceptsReplica(server *health.Server, byteCount int64) bool {
+	return server.CanStore(0) && float64(server.Status.ReplicaBytes+byteCount) < computeSpaceBytes(server)
+}
+
+// sumSpaceBytes returns the space for replicas on the nodes that stay in the cluster. A node that is down keeps
+// its share, so that an outage removes no replica elsewhere. One that has not answered yet counts as an average one.
+func sumSpaceBytes(view *health.View) float64 {
+	var spaceBytes, nodeCount, knownCount float64
+	for _, server := range view.Registered {
+		if server.Level == health.Lost || server.IsLeaving() {
+			continue
+		}
+		if nodeCount++; len(server.Status.Disks) > 0 {
+			spaceBytes, knownCount = spaceBytes+computeSpaceBytes(server), knownCount+1
+		}
+	}
+	return spaceBytes * nodeCount / max(knownCount, 1)
+}
+
+// computeMinScore returns the score below which a replica costs more disk time than it saves.
+func computeMinScore(disk model.Disk) float64 {
+	return estimateCopySeconds(disk, nodeUsage{bytes: 1}) / paybackPeriodCount
+}
+
+// getBudgetBytes returns the limit on the bytes of all replicas, given those of the homes.
+func (o *Optimizer) getBudgetBytes(storedBytes float64) int64 {
+	if !o.config.IsEnabled {
+		return 0
+	}
+	fleet, fraction := o.fleet.Load(), o.config.BudgetFraction
+	if fraction == nil && !fleet.hasNodeWithoutEviction {
+		return int64(fleet.spaceBytes)
+	}
+	limit := *cmp.Or(fraction, new(unevictableFraction))*storedBytes - float64(o.config.GetCrowdBytes())
+	return int64(max(0, min(limit, fleet.spaceBytes)))
+}

@@ -1,0 +1,39 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// RetireReplica removes a read replica from its record, for the node that stores it. After nil no record
+// will reference the file again. It returns ErrEditConflict while the replica's creation may still commit.
+func (c *Catalog) RetireReplica(ctx context.Context, reference video.Reference, replica video.Copy) error {
+	if !replica.IsReplica() {
+		return fmt.Errorf("%w: copy %+v is no read replica", ErrEditConflict, replica)
+	}
+	shard := c.getShard(reference.ID)
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		// The intent is read first: a copy in neither read is then never referenced again.
+		if intents, err := shard.Get(ctx, CopyIntent{reference, replica}.formatKey(), clientv3.WithKeysOnly()); err != nil {
+			return nil, err
+		} else if len(intents.Kvs) > 0 {
+			return nil, fmt.Errorf("%w: replica %s has an open intent", ErrEditConflict, replica.Key(reference.Version))
+		}
+		stored, err := shard.readVersion(ctx, reference)
+		if errors.Is(err, ErrNotFound) { // A rebuild or a salvage recovers a record without its replicas.
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		editor := &placementEditor{storedVersion: stored}
+		if err := editor.apply(Edit{Kind: RemoveExtra, Copy: replica}); err != nil {
+			return nil, err
+		}
+		return editor.buildChange(c.Now()), nil
+	})
+}

@@ -1,0 +1,100 @@
+package fragmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// EvictReplicas keeps 1/headroomDivisor of each disk's stored bytes free, so that a write seldom has to evict. The
+	// controller leaves more than that, so only a burst of writes causes evictions.
+	headroomDivisor = 50
+	// maxEvictionCount bounds the replicas of one call of Config.RetireReplicas.
+	maxEvictionCount = 32
+)
+
+var errNoReplicaLeft = errors.New("no read replica can be evicted")
+
+// EvictReplicas deletes read replicas until the disk has its headroom. Call it periodically.
+func (s *Store) EvictReplicas(ctx context.Context, diskIndex int) error {
+	disk := s.disks[diskIndex]
+	if err := disk.evictReplicas(ctx, disk.getHeadroomBytes()); !errors.Is(err, errNoReplicaLeft) {
+		return err
+	}
+	return nil
+}
+
+func (d *disk) getHeadroomBytes() int64 {
+	d.store.mutex.RLock()
+	defer d.store.mutex.RUnlock()
+	return d.store.index.byDisk[d.index].storedBytes / headroomDivisor
+}
+
+func (d *disk) getReplicaBytes() int64 {
+	d.store.mutex.RLock()
+	defer d.store.mutex.RUnlock()
+	return d.store.index.byDisk[d.index].replicaBytes
+}
+
+// evictReplicas returns nil once the disk has freeBytes above its reserve.
+func (d *disk) evictReplicas(ctx context.Context, freeBytes int64) error {
+	attempted := map[video.CopyKey]bool{}
+	for d.freeBytes.Load() < freeBytes {
+		if err := d.evictBatch(ctx, freeBytes, attempted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// evictBatch adds the replicas that it has tried to attempted. One batch runs at a time, so that concurrent writes share it.
+func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[video.CopyKey]bool) error {
+	if err := d.evictionLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.evictionLock.Release(1)
+	missingBytes := freeBytes - d.freeBytes.Load()
+	if missingBytes <= 0 {
+		return nil
+	}
+	if d.store.config.RetireReplicas == nil || d.getReplicaBytes() == 0 {
+		return errNoReplicaLeft
+	}
+	keys := d.selectVictims(missingBytes, attempted)
+	if len(keys) == 0 {
+		return errNoReplicaLeft
+	}
+	retired, err := d.store.config.RetireReplicas(ctx, keys)
+	for _, key := range keys {
+		attempted[key] = true // A retired one stays in the index only if its deletion fails.
+	}
+	if deleteErr := d.store.Delete(ctx, retired); err != nil || deleteErr != nil {
+		return fmt.Errorf("evict read replicas from %s: %w", d.root, errors.Join(err, deleteErr))
+	}
+	d.store.evictedCount.Add(uint64(len(retired)))
+	return nil
+}
+
+// selectVictims returns random replicas of about byteCount bytes. It takes those that are open for reads last.
+func (d *disk) selectVictims(byteCount int64, attempted map[video.CopyKey]bool) (keys []video.CopyKey) {
+	store, firstBucket := d.store, rand.N(indexBucketCount)
+	for step := 0; step < 2*indexBucketCount && byteCount > 0 && len(keys) < maxEvictionCount; step++ {
+		store.mutex.RLock()
+		for _, record := range store.index.buckets[(firstBucket+step)%indexBucketCount] {
+			key := record.key.unpack()
+			if !key.IsReplica() || int(record.entry.diskIndex) != d.index || attempted[key] || byteCount <= 0 || len(keys) == maxEvictionCount {
+				continue
+			}
+			if isOpen := store.handles[record.key] != nil; isOpen == (step >= indexBucketCount) && !slices.Contains(keys, key) {
+				keys, byteCount = append(keys, key), byteCount-record.entry.getSize()
+			}
+		}
+		store.mutex.RUnlock()
+	}
+	return keys
+}
