@@ -98,7 +98,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 
 	store, statistics, windows := s.store.GetStatus(), s.queue.GetStatistics(), s.windows.GetStatistics()
 	status := &control.StorageStatus{
-		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes, ReplicaBytes: store.ReplicaBytes,
+		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
 		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
@@ -118,7 +118,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 	for _, disk := range store.Disks {
 		diskStatus := control.DiskStatus{
 			Path: disk.Path, TotalBytes: disk.TotalBytes, FreeBytes: disk.FreeBytes, State: disk.State, UnavailableFor: disk.UnavailableFor,
-			CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes,
+			CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes, ReplicaBytes: disk.ReplicaBytes,
 		}
 		if disk.Error != nil {
 			diskStatus.Error = disk.Error.Error()

@@ -16,7 +16,7 @@ import (
 const (
 	evictionInterval = time.Second
 	// retirementTimeout lets a write that waits for space fail before its sender gives up on the node.
-	retirementTimeout = 10 * time.Second
+	retirementTimeout = 3 * time.Second
 )
 
 // retireReplicas implements fragmentstore.Config.RetireReplicas. It needs no controller.

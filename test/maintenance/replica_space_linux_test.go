@@ -79,6 +79,7 @@ func (f *fixture) fillWithReplicas() {
 	require.NoError(f.t, f.client.LoadViewCounts(f.t.Context(), counts))
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
 		require.Greater(t, float64(status.Replicas.Bytes), 0.22*smallDiskCount*smallDiskBytes, "%+v", status.Replicas)
+		require.True(t, status.Replicas.Converged, "%+v", status.Replicas)
 		require.Equal(t, api.HealthOK, status.Health.Level)
 	})
 }

@@ -19,7 +19,7 @@ func newView(nodeCount int) *health.View {
 	for id := 1; id <= nodeCount; id++ {
 		server := &view.ByID[id]
 		server.Node, server.Level = cluster.Node{ID: video.NodeID(id), Mode: cluster.ModeActive}, health.Up
-		server.Status = control.StorageStatus{Model: hardDisk, PrefersWindows: true, StoredBytes: 1e9, FreeBytes: 1e9, Disks: []control.DiskStatus{{FreeBytes: 1e9}}}
+		server.Status = control.StorageStatus{Model: hardDisk, PrefersWindows: true, StoredBytes: 1e9, FreeBytes: 1e9, Disks: []control.DiskStatus{{StoredBytes: 1e9, FreeBytes: 1e9}}}
 		view.Registered = append(view.Registered, server)
 	}
 	return view

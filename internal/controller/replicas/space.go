@@ -2,10 +2,12 @@ package replicas
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/replica"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -16,13 +18,15 @@ const (
 	evictionFormatLevel, unevictableFraction = 5, 0.05
 )
 
-// computeSpaceBytes returns the most bytes of replicas that the node accepts, including those that it has.
-func computeSpaceBytes(server *health.Server) float64 {
-	return max(0, float64(server.Status.FreeBytes)-replica.SpareFraction*float64(server.Status.StoredBytes)) / (1 + replica.SpareFraction)
+// computeSpaceBytes returns the most bytes of replicas that the disk accepts, including those that it has.
+func computeSpaceBytes(disk *control.DiskStatus) int64 {
+	return int64(max(0, float64(disk.FreeBytes)-replica.SpareFraction*float64(disk.StoredBytes)) / (1 + replica.SpareFraction))
 }
 
 func acceptsReplica(server *health.Server, byteCount int64) bool {
-	return server.CanStore(0) && float64(server.Status.ReplicaBytes+byteCount) < computeSpaceBytes(server)
+	return server.CanStore(byteCount) && slices.ContainsFunc(server.Status.Disks, func(disk control.DiskStatus) bool {
+		return disk.Error == "" && disk.ReplicaBytes+byteCount < computeSpaceBytes(&disk)
+	})
 }
 
 // sumSpaceBytes returns the space for replicas on the nodes that stay in the cluster. A node that is down keeps
@@ -34,7 +38,12 @@ func sumSpaceBytes(view *health.View) float64 {
 			continue
 		}
 		if nodeCount++; len(server.Status.Disks) > 0 {
-			spaceBytes, knownCount = spaceBytes+computeSpaceBytes(server), knownCount+1
+			knownCount++
+		}
+		for index := range server.Status.Disks {
+			if disk := &server.Status.Disks[index]; !disk.State.IsUnavailable() {
+				spaceBytes += float64(computeSpaceBytes(disk))
+			}
 		}
 	}
 	return spaceBytes * nodeCount / max(knownCount, 1)

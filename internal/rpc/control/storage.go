@@ -67,9 +67,7 @@ type StorageStatus struct {
 	CopyCount     int
 	StoredBytes   int64 // without read replicas
 	FreeBytes     int64 // on writable disks; 0 when the node cannot accept copies
-	// ReplicaBytes is the part of FreeBytes that read replicas hold until other copies need it.
-	ReplicaBytes int64
-	Disks        []DiskStatus
+	Disks         []DiskStatus
 	// Damaged lists copies that failed a checksum or a read, until they are deleted.
 	Damaged []StoredCopy
 }
@@ -82,7 +80,9 @@ type DiskStatus struct {
 	State                 api.DiskState
 	UnavailableFor        time.Duration // since the disk hung or failed
 	CopyCount             int
-	StoredBytes           int64
+	StoredBytes           int64 // without ReplicaBytes
+	// ReplicaBytes is the part of FreeBytes that read replicas hold until other copies need it.
+	ReplicaBytes int64
 }
 
 // StoredCopy is one entry of a node's inventory.

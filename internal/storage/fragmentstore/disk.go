@@ -45,8 +45,10 @@ type disk struct {
 	directory  string // holds the copies
 	lock       atomic.Pointer[io.Closer]
 	totalBytes atomic.Int64
-	freeBytes  atomic.Int64          // above the reserve; negative when the reserve is in use
-	failure    atomic.Pointer[error] // why writes fail
+	freeBytes  atomic.Int64 // above the reserve; negative when the reserve is in use
+	// unwrittenBytes are subtracted from freeBytes, but not yet from the file system's free space.
+	unwrittenBytes atomic.Int64
+	failure        atomic.Pointer[error] // why writes fail
 
 	evictionLock   *semaphore.Weighted
 	calls          callTracker
@@ -174,6 +176,7 @@ func (d *disk) syncDirectory() error {
 }
 
 func (d *disk) measureSpace() error {
+	unwrittenBytes := d.unwrittenBytes.Load() // It comes first, so a write that ends meanwhile counts twice instead of not at all.
 	totalBytes, freeBytes, err := d.store.config.FileSystem.GetSpace(d.directory)
 	if err != nil {
 		return err
@@ -183,7 +186,7 @@ func (d *disk) measureSpace() error {
 		reserve = min(totalBytes/50, 4<<30)
 	}
 	d.totalBytes.Store(totalBytes)
-	d.freeBytes.Store(freeBytes - reserve)
+	d.freeBytes.Store(freeBytes - reserve - unwrittenBytes)
 	return nil
 }
 

@@ -27,8 +27,9 @@ func (w *Writer) allocateThrough(end int64) {
 	if end > target {
 		target = end + min(end, maxAllocationStep)
 	}
-	// The free space is charged again as the copy is written, so a nearly full disk gets no allocation.
+	// A nearly full disk gets no allocation, because the copy may be smaller than expected.
 	if 2*(target-allocated) < w.disk.freeBytes.Load() && w.allocatedBytes.CompareAndSwap(allocated, target) {
+		w.disk.freeBytes.Add(allocated - target)
 		_ = w.callDisk(func() error {
 			_ = unix.Fallocate(w.file.GetDescriptor(), unix.FALLOC_FL_KEEP_SIZE, allocated, target-allocated) // It is only advice.
 			return nil

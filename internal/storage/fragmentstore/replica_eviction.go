@@ -16,6 +16,8 @@ const (
 	headroomDivisor = 50
 	// maxEvictionCount bounds the replicas of one call of Config.RetireReplicas.
 	maxEvictionCount = 32
+	// maxFailedBatchCount lets an eviction pass over the replicas of an unavailable shard.
+	maxFailedBatchCount = 4
 )
 
 var errNoReplicaLeft = errors.New("no read replica can be evicted")
@@ -44,8 +46,11 @@ func (d *disk) getReplicaBytes() int64 {
 // evictReplicas returns nil once the disk has freeBytes above its reserve.
 func (d *disk) evictReplicas(ctx context.Context, freeBytes int64) error {
 	attempted := map[video.CopyKey]bool{}
-	for d.freeBytes.Load() < freeBytes {
-		if err := d.evictBatch(ctx, freeBytes, attempted); err != nil {
+	for failedCount := 0; d.freeBytes.Load() < freeBytes; {
+		err := d.evictBatch(ctx, freeBytes, attempted)
+		if err == nil {
+			failedCount = 0
+		} else if failedCount++; failedCount == maxFailedBatchCount || errors.Is(err, errNoReplicaLeft) {
 			return err
 		}
 	}
@@ -58,14 +63,16 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 		return err
 	}
 	defer d.evictionLock.Release(1)
-	missingBytes := freeBytes - d.freeBytes.Load()
-	if missingBytes <= 0 {
+	if d.freeBytes.Load() >= freeBytes {
 		return nil
-	}
-	if d.store.config.RetireReplicas == nil || d.getReplicaBytes() == 0 {
+	} else if d.store.config.RetireReplicas == nil || d.getReplicaBytes() == 0 {
 		return errNoReplicaLeft
 	}
-	keys := d.selectVictims(missingBytes, attempted)
+	// The space of the previous batch may have become free only now, as that of an open file does.
+	if err := d.run(ctx, d.measureSpace); err != nil || d.freeBytes.Load() >= freeBytes {
+		return err
+	}
+	keys := d.selectVictims(max(1, freeBytes-d.freeBytes.Load()), attempted)
 	if len(keys) == 0 {
 		return errNoReplicaLeft
 	}
@@ -73,10 +80,13 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	for _, key := range keys {
 		attempted[key] = true // A retired one stays in the index only if its deletion fails.
 	}
-	if deleteErr := d.store.Delete(ctx, retired); err != nil || deleteErr != nil {
-		return fmt.Errorf("evict read replicas from %s: %w", d.root, errors.Join(err, deleteErr))
+	if len(retired) > 0 {
+		d.store.evictedCount.Add(uint64(len(retired)))
+		err = errors.Join(d.store.Delete(ctx, retired), d.run(ctx, d.measureSpace))
 	}
-	d.store.evictedCount.Add(uint64(len(retired)))
+	if err != nil {
+		return fmt.Errorf("evict read replicas from %s: %w", d.root, err)
+	}
 	return nil
 }
 

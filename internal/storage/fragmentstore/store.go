@@ -192,7 +192,6 @@ func (s *Store) removeFiles(disk *disk, keys []video.CopyKey) (failure error) {
 			failure = err
 		} else {
 			removed = append(removed, key)
-			disk.freeBytes.Add(entry.getSize()) // A write that waits for an eviction cannot wait for the next probe.
 		}
 	}
 	// The entries remain until the removal is durable, so that a retry repeats the sync.

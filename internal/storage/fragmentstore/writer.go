@@ -126,7 +126,7 @@ func (s *Store) selectDisk(key video.CopyKey, expectedBytes int64, preferredDisk
 	for _, disk := range s.disks {
 		status := disk.getStatus()
 		if key.IsReplica() {
-			status.FreeBytes -= status.ReplicaBytes
+			status.FreeBytes -= status.ReplicaBytes + disk.getHeadroomBytes()
 		}
 		if status.Error != nil || status.FreeBytes < max(expectedBytes, 1) {
 			err = cmp.Or(status.Error, err)
@@ -193,8 +193,12 @@ func (w *Writer) evictPagesBefore(end int64) {
 }
 
 func (w *Writer) writeRange(data []byte, fileOffset int64) error {
-	if w.disk.freeBytes.Add(-int64(len(data))) < 0 {
-		w.makeRoom()
+	if fileOffset+int64(len(data)) > w.allocatedBytes.Load() { // allocateThrough has charged its own range.
+		w.disk.unwrittenBytes.Add(int64(len(data)))
+		defer w.disk.unwrittenBytes.Add(-int64(len(data)))
+		if w.disk.freeBytes.Add(-int64(len(data))) < 0 {
+			w.makeRoom()
+		}
 	}
 	if w.ctx.Err() != nil {
 		return context.Cause(w.ctx)
