@@ -16,6 +16,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [replica-reads](replica-reads.md): The replica file, and the choice between a replica and 8 fragments.
 - [replica-ranking](replica-ranking.md): Which ranges get a read replica.
 - [replica-moves](replica-moves.md): Moving read replicas, and the limit on replacing them.
+- [free-space](free-space.md): Replicas in the free space, and their eviction for other copies.
 - [replica-scale](replica-scale.md): A pass and the view counts at 40 million videos.
 - [replica-metadata](replica-metadata.md): Read replicas and view counts in the catalog.
 - [cooperative-cache](cooperative-cache.md): One cache out of all gateways, and its removal.

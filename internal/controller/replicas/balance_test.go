@@ -66,7 +66,7 @@ func (l placedLibrary) applyMoves(t *testing.T, age time.Duration) (movedShare f
 			planner.considerReplica(placement, *stored, used)
 			if index := slices.IndexFunc(planner.moves, func(next move) bool { return next.stored == *stored }); index >= 0 {
 				stored.Node, movedShare = planner.moves[index].target, movedShare+float64(used.bytes)/float64(planner.used.total.bytes)
-				l.view.Get(stored.Node).Status.FreeBytes -= used.bytes
+				l.view.Get(stored.Node).Status.Disks[0].ReplicaBytes += used.bytes
 			}
 		})
 		if len(planner.moves) == 0 {
