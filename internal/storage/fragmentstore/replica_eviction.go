@@ -82,7 +82,7 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	}
 	if len(retired) > 0 {
 		d.store.evictedCount.Add(uint64(len(retired)))
-		err = errors.Join(d.store.Delete(ctx, retired), d.run(ctx, d.measureSpace))
+		err = d.store.Delete(ctx, retired)
 	}
 	if err != nil {
 		return fmt.Errorf("evict read replicas from %s: %w", d.root, err)

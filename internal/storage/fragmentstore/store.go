@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -197,6 +198,9 @@ func (s *Store) removeFiles(disk *disk, keys []video.CopyKey) (failure error) {
 	// The entries remain until the removal is durable, so that a retry repeats the sync.
 	if err := disk.syncDirectory(); err != nil {
 		return disk.recordFailure(err)
+	}
+	if slices.ContainsFunc(removed, video.CopyKey.IsReplica) {
+		_ = disk.measureSpace() // Their bytes stay free space. The next probe reports an error.
 	}
 	s.forgetCopies(removed)
 	return disk.recordFailure(failure)
