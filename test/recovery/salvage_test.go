@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -137,4 +138,29 @@ func TestAmbiguousVersionIsRepairedAndDrained(t *testing.T) {
 	f.RequireCatalogCommand(t, "adopt", "--all")
 	f.expected[record.ID] = record
 	f.waitUntilRecovered(0)
+}
+
+func TestLostNodesThatWereOnlyPausedReturnAsRetired(t *testing.T) {
+	f := startFixture(t, 17)
+	stopped, paused := f.ReplaceCatalog(t, f.writeBackup()), f.ListNames("storage")[:video.ParityFragments+1]
+	f.restartAllExcept(paused, nil)
+	f.waitUntil(func(t *assert.CollectT) { // They have registered in the new incarnation.
+		for _, name := range paused {
+			log, err := os.ReadFile(f.GetLogPath(name))
+			require.NoError(t, err)
+			require.Equal(t, 2, strings.Count(string(log), "storage node is ready"))
+		}
+	})
+	signalNodes := func(signal syscall.Signal) {
+		for _, name := range paused {
+			require.NoError(t, f.Signal(name, signal))
+		}
+	}
+	signalNodes(syscall.SIGSTOP)
+	f.restartAllExcept(stopped, paused)
+	f.waitUntilAwaited(paused)
+	f.RequireCatalogCommand(t, "declare-lost", append(slices.Clip(paused), "--accept-data-loss")...)
+	f.waitUntilGatewayIsReady()
+	signalNodes(syscall.SIGCONT)
+	f.waitUntilNodesAre(api.NodeRetired, paused)
 }
