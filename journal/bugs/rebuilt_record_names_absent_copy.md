@@ -40,6 +40,6 @@ If a move's source and target are both unread, no other node knows of it. The re
 The collector now sends the record to its homes, and deletes a former home only once 5 have stored it. Compaction keeps only the last such marker of each copy, so a moved version has 12 more markers however often it moves.
 A rebuild drops the extra copies and read replicas that it cannot find, which includes those on unread nodes. The audit deletes their files.
 
-**Test.** `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` and `TestRestoredRecordNamesNoDeletedExtraCopy`. `TestAllFeatures` and the model test excuse no absent copy.
+**Test.** `TestFormerHomeIsDeletedOnlyOnceFiveHomesHaveTheRecord`, `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` and `TestRestoredRecordNamesNoDeletedExtraCopy`. `TestAllFeatures` and the model test excuse no absent copy.
 
 **Cost.** One call and fsync on each home for each batch of the collector that has a move. It was not timed.
