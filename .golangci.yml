@@ -7,24 +7,24 @@ linters:
       rules:
         # A role is imported only by itself, the commands and the tools. The catalog's client is shared.
         gateway:
-          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore}/**", "!**/internal/tools/**", "!**/internal/gateway/**"]
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore,scale}/**", "!**/internal/tools/**", "!**/internal/gateway/**"]
           deny:
             - pkg: github.com/sovira/vodstore/internal/gateway
         storage:
-          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore}/**", "!**/internal/tools/**", "!**/internal/storage/**"]
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore,scale}/**", "!**/internal/tools/**", "!**/internal/storage/**"]
           deny:
             - pkg: github.com/sovira/vodstore/internal/storage
         controller:
-          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore}/**", "!**/internal/tools/**", "!**/internal/controller/**"]
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore,scale}/**", "!**/internal/tools/**", "!**/internal/controller/**"]
           deny:
             - pkg: github.com/sovira/vodstore/internal/controller
         metadata:
-          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore}/**", "!**/internal/tools/**", "!**/internal/metadata/server/**"]
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore,scale}/**", "!**/internal/tools/**", "!**/internal/metadata/server/**"]
           deny:
             - pkg: github.com/sovira/vodstore/internal/metadata/server
             - pkg: github.com/sovira/vodstore/internal/metadata/etcdadapter
         tools:
-          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore}/**", "!**/internal/tools/**", "!**/internal/cli/**", "!**/internal/testutil/**"]
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/{peers,objectstore,scale}/**", "!**/internal/tools/**", "!**/internal/cli/**", "!**/internal/testutil/**"]
           deny:
             - pkg: github.com/sovira/vodstore/internal/cli
             - pkg: github.com/sovira/vodstore/internal/tools

@@ -23,6 +23,8 @@ var modelMutants = []mutant{
 		"sender.add(ctx, listTargets(id), added)", ""),
 	newModelMutant("acknowledgement-without-markers", "delete-while-all-nodes-are-down", "fragment/markers/markers.go",
 		"storedCount <= MaxUnreadNodes", "false"),
+	newModelMutant("reads-ignore-pending-writes", "delete-while-all-nodes-are-down", "metadata/catalog/pending_writes.go",
+		"ranges = listPendingRanges(operations)", "_ = 0"),
 	newModelMutant("long-patterns-omitted", "many-public-files", "metadata/catalog/public_files.go",
 		"[]video.Marker{full, short}", "[]video.Marker{short}"),
 	newModelMutant("purge-events-lost", "pending-purge-event", "controller/recovery/plan.go",

@@ -111,7 +111,7 @@ func (d *loopDisks) createImage(ctx context.Context, image, mountPoint string, s
 	if err := errors.Join(unix.Statfs(mountPoint, &space), unix.Unmount(mountPoint, 0), os.Remove(temporary)); err != nil {
 		return err
 	}
-	if err := d.formatImage(ctx, temporary, 2*spaceBytes-int64(space.Bavail)*int64(space.Bsize)); err != nil {
+	if err := d.formatImage(ctx, temporary, 2*spaceBytes-int64(space.Bavail)*space.Bsize); err != nil {
 		return err
 	}
 	return os.Rename(temporary, image)
