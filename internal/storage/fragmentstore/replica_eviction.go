@@ -65,7 +65,7 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	defer d.evictionLock.Release(1)
 	if d.freeBytes.Load() >= freeBytes {
 		return nil
-	} else if d.store.config.RetireReplicas == nil || d.getReplicaBytes() == 0 {
+	} else if d.store.config.RetireReplicas == nil || d.getReplicaBytes() == 0 && len(attempted) == 0 {
 		return errNoReplicaLeft
 	}
 	// The space of the previous batch may have become free only now, as that of an open file does.

@@ -81,6 +81,12 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err error) {
 	for range w.store.disks {
 		if w.disk, err = w.store.selectDisk(w.header.Key, expectedBytes, preferredDisk); err != nil {
+			for _, disk := range w.store.disks { // ext4 shows the space of a deleted file only after a delay.
+				_ = disk.run(w.ctx, disk.measureSpace) // The next probe reports an error.
+			}
+			w.disk, err = w.store.selectDisk(w.header.Key, expectedBytes, preferredDisk)
+		}
+		if err != nil {
 			return err
 		}
 		path := filepath.Join(w.disk.directory, w.temporaryName)
