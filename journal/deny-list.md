@@ -31,3 +31,7 @@ looks like one that was never published. The first `Hide` dropped every entry th
 
 A hide still reads the manifest of each version that has public files, to report them. The product code grew by about 340 lines instead of shrinking by the estimated 200:
 publishes, whole lists and the rolling upgrade still need the encodings of a version's patterns.
+
+**Found by model-run tests afterwards.** A whole list that was set while the current version was unreadable added nothing to the deny list, so the next upload published the files again; the version's patterns now go on the list, with the new list as exceptions.
+A hide of a key without a file link succeeded without an effect, and an upload that referenced a hidden file served it without a warning.
+Each hide writes the whole list: 1,000 single hides of one video left 225 MiB of markers, against 1,279 MiB in v0.7.0 (one run each).

@@ -194,10 +194,12 @@ type fileLister struct {
 	*gateway
 	deadline       time.Time
 	filesByVersion map[video.Version]*packageFiles
+	// errorsByVersion keeps a version unreadable, so that all steps of an edit agree.
+	errorsByVersion map[video.Version]error
 }
 
 func (g *gateway) newFileLister(ctx context.Context, timeout time.Duration) (*fileLister, error) {
-	return &fileLister{gateway: g, deadline: time.Now().Add(timeout), filesByVersion: map[video.Version]*packageFiles{}}, g.waitForRegistry(ctx)
+	return &fileLister{gateway: g, deadline: time.Now().Add(timeout), filesByVersion: map[video.Version]*packageFiles{}, errorsByVersion: map[video.Version]error{}}, g.waitForRegistry(ctx)
 }
 
 // listFiles marks the files that the version's patterns publish and denyList does not hide. It returns none for a removed version.
@@ -212,7 +214,9 @@ func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatt
 // readVersionFiles is listFiles, but does not set Public of the files.
 func (l *fileLister) readVersionFiles(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
 	files, found := l.filesByVersion[version.Record.Version]
-	if !found {
+	if err := l.errorsByVersion[version.Record.Version]; err != nil {
+		return nil, err
+	} else if !found {
 		ctx, cancel := context.WithDeadline(ctx, l.deadline)
 		defer cancel()
 		placement, err := l.catalog.GetVersion(ctx, version.Record.Reference())
@@ -222,6 +226,7 @@ func (l *fileLister) readVersionFiles(ctx context.Context, version *catalog.Vers
 			files, err = l.readPackageFiles(ctx, placement)
 		}
 		if err != nil {
+			l.errorsByVersion[version.Record.Version] = err
 			return nil, err
 		}
 		l.filesByVersion[version.Record.Version] = files

@@ -101,14 +101,20 @@ func (e *fileEditor) applyUpdate(ctx context.Context, update *api.PublicFilesUpd
 	}
 	if e.checkInheritedPatterns(ctx); update.Additive {
 		return e.publishFiles(ctx, update, selected)
-	} else if err := e.withdrawOtherFiles(ctx, selected); err != nil {
+	}
+	unlisted, err := e.withdrawOtherFiles(ctx, selected)
+	if err != nil {
 		return err
 	} else if isLong { // The list is stored as the files that it selects.
 		current.Patterns = []string{}
 		return e.publishFiles(ctx, update, selected)
 	}
 	current.Patterns = update.Patterns
-	return e.endHides(ctx, update, selected)
+	if err := e.endHides(ctx, update, selected); err != nil || len(unlisted) == 0 {
+		return err
+	}
+	// Either update.Patterns is empty, or the current version is unreadable, which endHides accepts only for an empty deny list.
+	return e.DenyList.HideExcept(unlisted, update.Patterns)
 }
 
 // publishFiles adds the files of selected to the public files of the current version.
@@ -154,7 +160,8 @@ func (e *fileEditor) endHides(ctx context.Context, update *api.PublicFilesUpdate
 
 // withdrawOtherFiles hides the public files that public, the next list of the current version, omits.
 // A file that the current version neither has nor selected stays public in the retained versions, unless public is empty.
-func (e *fileEditor) withdrawOtherFiles(ctx context.Context, public *video.PublicFiles) error {
+// unlisted has the patterns that the deny list still needs, because a version is unreadable.
+func (e *fileEditor) withdrawOtherFiles(ctx context.Context, public *video.PublicFiles) (unlisted []string, _ error) {
 	patterns, isCurrent := e.Versions[0].Patterns, map[string]bool{}
 	current, currentErr := e.listFiles(ctx, &e.Versions[0], &e.DenyList)
 	if currentErr == nil {
@@ -165,7 +172,7 @@ func (e *fileEditor) withdrawOtherFiles(ctx context.Context, public *video.Publi
 	}
 	previous, err := video.ParseStoredPublicFiles(patterns)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	coversAllPaths, usesDenyList := currentErr != nil || public.CountPatterns() == 0, e.CanExtendDenyList && currentErr == nil
 	isWithdrawn := map[string]bool{}
@@ -182,16 +189,26 @@ func (e *fileEditor) withdrawOtherFiles(ctx context.Context, public *video.Publi
 			continue
 		}
 		if files, err := e.listFiles(ctx, version, &e.DenyList); err != nil {
+			if coversAllPaths {
+				unlisted = append(unlisted, video.ListCoveringPatterns(version.Patterns)...)
+			}
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
 		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 && !usesDenyList {
 			version.Patterns, _ = files.encodePatterns() // Inexact patterns hide more files.
 		}
 	}
-	if !usesDenyList {
+	if !e.CanExtendDenyList {
 		e.DenyList.IsIncomplete = true
-		return nil
+		return nil, nil
+	} else if usesDenyList {
+		return unlisted, e.hidePaths(isWithdrawn)
 	}
-	return e.hidePaths(isWithdrawn)
+	for filePath, isOmitted := range isWithdrawn {
+		if isOmitted {
+			unlisted = append(unlisted, api.EscapePattern(filePath))
+		}
+	}
+	return unlisted, nil
 }
 
 // hidePaths adds the selected paths to the deny list, or their directories and common prefixes if they are too many.

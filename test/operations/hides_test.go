@@ -196,4 +196,6 @@ func (f *fixture) testHideInUnreadableVersion(t *testing.T) {
 	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "unreadable"))
 	f.requireSuccess(t, "rollback", "unreadable")
 	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "unreadable"))
+	f.putEncryptedPackage(t, "unreadable?public=*", "a.jpg", "b.jpg", "c.jpg")
+	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "unreadable"), "a later upload")
 }

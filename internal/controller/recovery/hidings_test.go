@@ -103,3 +103,25 @@ func TestDenyListIsRepublished(t *testing.T) {
 		require.True(f, slices.ContainsFunc(renewed, hasList), "the markers of the witnesses")
 	})
 }
+
+func TestManyWildcardHidesDuringARebuildKeepOtherFilesPublic(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		f.setPatterns(record, "*.jpg")
+		f.replaceCatalog(nil)
+		for requestIndex := range 3 {
+			var patterns []string
+			for index := range video.MaxWildcardPatternCount {
+				patterns = append(patterns, fmt.Sprintf("still-%d-%d.*", requestIndex, index))
+			}
+			require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", patterns))
+		}
+		require.Nil(f, f.runRebuilder())
+		for range 2 {
+			require.Equal(f, []string{"poster.jpg"}, f.listServedPaths(record, "poster.jpg", "still-0-0.jpg", "still-1-50.jpg", "still-2-99.jpg"))
+			f.recoverWithoutNodes(1, 4)
+		}
+	})
+}

@@ -101,6 +101,23 @@ func (l *DenyList) Hide(patterns []string, isUnverified bool) error {
 	return l.setEntries(addEntries(remaining, patterns, isUnverified))
 }
 
+// HideExcept adds unverified entries for the files of patterns that allowed does not select. Unless allowed is empty, the list must be too.
+func (l *DenyList) HideExcept(patterns, allowed []string) error {
+	if len(allowed) == 0 {
+		return l.Hide(patterns, true)
+	} else if len(l.Entries) > 0 {
+		return fmt.Errorf("the list of hidden files has %d entries, expected none", len(l.Entries))
+	}
+	allowed = normalizePatterns(allowed)
+	entries := addEntries(nil, slices.DeleteFunc(normalizePatterns(patterns), newPatternSet(allowed).coversPattern), true)
+	for index, entry := range entries {
+		entries[index].Exceptions = slices.DeleteFunc(slices.Clone(allowed), func(other string) bool {
+			return !hasWildcard(entry.Pattern) && !hasWildcard(other) && !strings.HasPrefix(other, entry.Pattern+"/")
+		})
+	}
+	return l.setEntries(entries)
+}
+
 // addEntries takes normalized patterns. An existing entry of one loses its exceptions.
 func addEntries(entries []DenyEntry, patterns []string, isUnverified bool) []DenyEntry {
 	result := slices.Clone(entries)

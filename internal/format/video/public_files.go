@@ -141,6 +141,15 @@ func ParseStoredPublicFiles(patterns []string) (*PublicFiles, error) {
 	return files, err
 }
 
+// ListCoveringPatterns returns valid patterns that select at least the files of stored.
+func ListCoveringPatterns(stored []string) []string {
+	if HasDigests(stored) {
+		return []string{"*"}
+	}
+	included, _ := splitExclusions(stored)
+	return included
+}
+
 func splitExclusions(patterns []string) (included, excluded []string) {
 	if index := slices.Index(patterns, exclusionSeparator); index >= 0 {
 		return patterns[:index], patterns[index+1:]
