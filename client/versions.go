@@ -16,10 +16,10 @@ type Precondition struct {
 	// IfVersion requires that this is the video's current version.
 	IfVersion string
 	// IfNotDeleted requires that Upload, UploadStream or UploadResumable does not create a video whose ID
-	// was deleted in the last 90 days. A gateway of v0.6.0 ignores it.
+	// was deleted in the last 90 days.
 	IfNotDeleted bool
 	// IfPublicRevision, with IfVersion, requires that such an upload replaces only a version with this
-	// api.PublicFiles.Revision, so that it undoes no later hide. A gateway of v0.6.0 ignores it.
+	// api.PublicFiles.Revision, so that it undoes no later hide.
 	IfPublicRevision string
 }
 

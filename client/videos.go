@@ -82,7 +82,7 @@ func (c *Client) ListVideos(ctx context.Context, options ListOptions) iter.Seq2[
 	}
 }
 
-// GetClusterID returns the ID that `vodstore init` gave the cluster. It is empty for a gateway of v0.5.0.
+// GetClusterID returns the ID that `vodstore init` gave the cluster.
 func (c *Client) GetClusterID(ctx context.Context) (string, error) {
 	var page api.VideoList
 	err := c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/videos?limit=1&with_cluster_id=true"}, nil, &page)

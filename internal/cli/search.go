@@ -47,7 +47,7 @@ func (c *SearchCommand) Run(ctx context.Context, connection *client.Client) erro
 	}
 	isDroppedLetter := func(character rune) bool { return character > unicode.MaxASCII && unicode.IsLetter(character) }
 	if len(total.Videos) == 0 && strings.ContainsFunc(strings.Join(c.Words, ""), isDroppedLetter) {
-		defer fmt.Fprintln(os.Stderr, "if a video was uploaded without its name, as in v0.6.0, search for the whole file name")
+		defer fmt.Fprintln(os.Stderr, "if a video was uploaded without its name, search for the whole file name")
 	}
 	return c.printResult(total, func(output table) { addVideoRows(output, total.Videos) })
 }

@@ -75,7 +75,7 @@ type RollbackCommand struct {
 // Run makes a retained version current.
 func (c *RollbackCommand) Run(ctx context.Context, connection *client.Client) error {
 	version, precondition := c.Version, client.Precondition{}
-	// Without the precondition, a retry on a gateway of v0.6.0 could replace a later upload.
+	// The precondition keeps the rollback from replacing a later upload.
 	list, err := connection.ListVersions(ctx, c.ID)
 	if err != nil {
 		return err

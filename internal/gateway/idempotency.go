@@ -53,7 +53,7 @@ type earlierResult struct {
 	storedResponse
 }
 
-// parseAttempt returns nil for a request without an idempotency key. The response repeats the key, unlike one of v0.6.0.
+// parseAttempt returns nil for a request without an idempotency key. The response repeats the key.
 func (g *gateway) parseAttempt(writer http.ResponseWriter, header http.Header) (*catalog.Attempt, error) {
 	key, age := header.Get(api.IdempotencyKeyHeader), header.Get(api.IdempotencyAgeHeader)
 	if len(header[api.IdempotencyKeyHeader]) == 0 && age == "" {

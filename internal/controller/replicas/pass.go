@@ -67,7 +67,7 @@ type taskFinder struct {
 
 func (f *taskFinder) considerVersion(version assessedVersion) {
 	planned := f.ranking.planChanges(version.Placement, version.ranges, version.views)
-	isNeeded := len(planned.removals) > 0 || f.canCreate && (f.hasRoom(version.Placement, planned.additions) || needsRuns(version.Placement))
+	isNeeded := len(planned.removals) > 0 || f.canCreate && (f.canPlaceAddition(version.Placement, planned.additions) || needsRuns(version.Placement))
 	if !isNeeded || !isReadable(version.Placement, f.view) {
 		return
 	}
@@ -81,8 +81,8 @@ func (f *taskFinder) considerVersion(version assessedVersion) {
 	}
 }
 
-// hasRoom reports whether some node accepts one of additions. The budget is a sum, so the last ones may fit on none.
-func (f *taskFinder) hasRoom(placement *video.Placement, additions []addition) bool {
+// canPlaceAddition reports whether some node accepts one of additions. The budget is a sum, so the last ones may fit on none.
+func (f *taskFinder) canPlaceAddition(placement *video.Placement, additions []addition) bool {
 	return slices.ContainsFunc(additions, func(next addition) bool {
 		byteCount := placement.EstimateCopyBytes(next.target)
 		return slices.ContainsFunc(f.view.Registered, func(server *health.Server) bool { return canReceive(server, placement, next.target.Objects, byteCount) })

@@ -49,7 +49,7 @@ const (
 	flagRequestedAtOnce
 )
 
-// The flags of a response. A v0.4.0 node sends none.
+// The flags of a response.
 const (
 	flagAcceptsExtension = 1 << iota
 	flagPrefersWindows

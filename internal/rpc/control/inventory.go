@@ -63,7 +63,7 @@ func (s KeySet) Contains(key video.CopyKey) bool {
 // ListUnavailableCopies is answered from a storage node's memory.
 const ListUnavailableCopies Procedure[UnavailableCopiesRequest, UnavailableCopies] = "/vodstore.v1.Storage/ListUnavailableCopies"
 
-// UnavailableCopiesRequest selects one disk, which bounds the message. v0.6.0 asks for, and answers with, all disks.
+// UnavailableCopiesRequest selects one disk, which bounds the message.
 type UnavailableCopiesRequest struct {
 	DiskIndex *int
 }
@@ -76,7 +76,7 @@ type UnavailableCopies struct {
 // InventoryRequest asks for the digests of all buckets and for the keys in Buckets.
 type InventoryRequest struct {
 	Buckets BucketSet
-	// MaxKeyCount, if positive, limits the answer to the buckets that fit, and at least one. v0.6.0 ignores it.
+	// MaxKeyCount, if positive, limits the answer to the buckets that fit, and at least one.
 	MaxKeyCount int
 	// IsContinuation lets the node answer from its index, since it has just read its directories.
 	IsContinuation bool

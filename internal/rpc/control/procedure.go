@@ -22,9 +22,9 @@ import (
 
 const (
 	maxMessageBytes = 64 << 20
-	// nodeIDHeader names the storage node for which a call is meant. v0.6.0 neither sends nor checks it.
+	// nodeIDHeader names the storage node for which a call is meant.
 	nodeIDHeader = "Vodstore-Node-Id"
-	// fenceHeader has the newest incarnation and epoch that the caller of a controller knows. v0.6.0 ignores it too.
+	// fenceHeader has the newest incarnation and epoch that the caller of a controller knows.
 	fenceHeader = "Vodstore-Fence"
 )
 

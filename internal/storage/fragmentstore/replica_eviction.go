@@ -72,7 +72,7 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	if err := d.run(ctx, d.measureSpace); err != nil || d.freeBytes.Load() >= freeBytes {
 		return err
 	}
-	keys := d.selectVictims(max(1, freeBytes-d.freeBytes.Load()), attempted)
+	keys := d.selectEvictedReplicas(max(1, freeBytes-d.freeBytes.Load()), attempted)
 	if len(keys) == 0 {
 		return errNoReplicaLeft
 	}
@@ -90,8 +90,8 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	return nil
 }
 
-// selectVictims returns random replicas of about byteCount bytes. It takes those that are open for reads last.
-func (d *disk) selectVictims(byteCount int64, attempted map[video.CopyKey]bool) (keys []video.CopyKey) {
+// selectEvictedReplicas returns random replicas of about byteCount bytes. It takes those that are open for reads last.
+func (d *disk) selectEvictedReplicas(byteCount int64, attempted map[video.CopyKey]bool) (keys []video.CopyKey) {
 	store, firstBucket := d.store, rand.N(indexBucketCount)
 	for step := 0; step < 2*indexBucketCount && byteCount > 0 && len(keys) < maxEvictionCount; step++ {
 		store.mutex.RLock()
