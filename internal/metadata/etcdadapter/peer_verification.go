@@ -12,7 +12,7 @@ const processHeader = "Vodstore-Process"
 type PeerVerifier interface {
 	// GetProcessID identifies this run of this member.
 	GetProcessID() string
-	// VerifyProcess returns an error unless processID is that of the member. It is "" up to v0.6.0.
+	// VerifyProcess returns an error unless processID is that of the member.
 	VerifyProcess(memberIndex int, processID string) error
 	// HasMoved reports that the member has left the address that it had when this one started.
 	HasMoved(memberIndex int) bool

@@ -54,11 +54,8 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 }
 
 // verifyRequester refuses a replaced member. A majority of them would otherwise elect a leader of
-// its own, because their copies of identity.json agree. v0.6.0 sends no query.
+// its own, because their copies of identity.json agree.
 func (m *member) verifyRequester(query url.Values) error {
-	if !query.Has("member") {
-		return nil
-	}
 	memberIndex, err := findMember(m.node.Credentials, query.Get("member"))
 	if err != nil {
 		return err
