@@ -133,7 +133,7 @@ func (c *importApplyCommand) Run(ctx context.Context, connection *client.Client)
 	} else if entryCount == 0 {
 		return fmt.Errorf("the plan %s is empty", filepath.Base(c.Path))
 	}
-	run.isPlanWhole = true
+	run.isPlanWhole, run.isPlanSaved = true, true
 	return run.applyPlan(ctx, c.Applying)
 }
 
@@ -149,6 +149,8 @@ type importer struct {
 	origins   lookupcache.Cache[originIndex]
 	// isPlanWhole means that the plan has the entries of the other shards too.
 	isPlanWhole bool
+	// isPlanSaved means that other imports of its source may have run since it was derived.
+	isPlanSaved bool
 }
 
 // startImporter takes an empty source for a saved plan. Runs with different purposes may share a source.

@@ -13,7 +13,7 @@ import (
 
 // checkOwners returns why the title is omitted, if it has files of a video that was imported and taken down after the plan was derived.
 func (t *titleImport) checkOwners(ctx context.Context) (reason string, _ error) {
-	if t.isReimport || t.entry.SourceName == "" || t.stored != nil && t.previous == nil {
+	if !t.isPlanSaved || t.isReimport || t.entry.SourceName == "" || t.stored != nil && t.previous == nil {
 		return "", nil
 	}
 	entry, finder := *t.entry, newOwnerFinder(t.importer, t.entry.Source, t.newIDDeriver())
