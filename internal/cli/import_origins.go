@@ -41,8 +41,8 @@ func (d idDeriver) listDirectoryIDs(name string) (ids []string) {
 	return ids
 }
 
-// listNamesakeIDs returns the IDs of the playlists that a file may be named after, such as show/ep1.m3u8 for show/ep1_low.m3u8.
-func (d idDeriver) listNamesakeIDs(name string) (ids []string) {
+// listPrefixPlaylistIDs returns the IDs of the playlists that a file may be named after, such as show/ep1.m3u8 for show/ep1_low.m3u8.
+func (d idDeriver) listPrefixPlaylistIDs(name string) (ids []string) {
 	for index := strings.LastIndex(name, "/") + 1; index < len(name); index++ {
 		if stem := name[:index]; !strings.ContainsRune("._- ", rune(name[index])) {
 			continue
@@ -54,10 +54,10 @@ func (d idDeriver) listNamesakeIDs(name string) (ids []string) {
 }
 
 func (d idDeriver) listAllIDs(name string) []string {
-	ids := slices.Concat([]string{d.deriveFileID(name)}, d.listDirectoryIDs(name), d.listNamesakeIDs(name))
+	ids := slices.Concat([]string{d.deriveFileID(name)}, d.listDirectoryIDs(name), d.listPrefixPlaylistIDs(name))
 	for directory := range discovery.ListAncestors(name) { // show/ep1.m3u8 for show/ep1_low/index.m3u8
 		if directory != "" {
-			ids = append(ids, d.listNamesakeIDs(strings.TrimSuffix(directory, "/")+".")...)
+			ids = append(ids, d.listPrefixPlaylistIDs(strings.TrimSuffix(directory, "/")+".")...)
 		}
 	}
 	return ids
@@ -74,8 +74,6 @@ func canBecomeTitle(name string) bool {
 
 // isTracked reports whether an origin lists a file.
 func isTracked(name string) bool { return canBecomeTitle(name) || path.Ext(name) == ".m4s" }
-
-func trimExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
 
 // isRenamed reports whether a user has changed the ID of entry.
 func isRenamed(entry *importplan.Entry) bool {

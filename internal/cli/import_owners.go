@@ -21,14 +21,14 @@ const (
 	reviewAdvice            = "to store it, set its action to import in the output of 'vodstore import plan'"
 )
 
-// objection is the reason why a title is not imported.
-type objection struct {
+// refusal is the reason why a title is not imported.
+type refusal struct {
 	action importplan.Action
 	reason string
 }
 
-func newReview(format string, arguments ...any) *objection {
-	return &objection{importplan.Review, fmt.Sprintf(format, arguments...)}
+func newReview(format string, arguments ...any) *refusal {
+	return &refusal{importplan.Review, fmt.Sprintf(format, arguments...)}
 }
 
 // videoState is the result of a lookup. video is nil if the video does not exist.
@@ -75,12 +75,8 @@ func (f *ownerFinder) getState(ctx context.Context, id string) (videoState, erro
 // getOrigins omits the imports of the same files with another --prefix or source.
 func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originIndex, error) {
 	return f.origins.GetOrLoad(fmt.Sprintf("%q %q %v", f.source, directory, f.idDeriver), func() (originIndex, error) {
-		var origins []api.Origin
 		url := f.source + directory
-		err := f.retryWhileBusy(ctx, url, func() (err error) {
-			origins, err = f.client.ListOrigins(ctx, url)
-			return err
-		})
+		origins, err := fetchWhileBusy(ctx, f.importer, url, func() ([]api.Origin, error) { return f.client.ListOrigins(ctx, url) })
 		index := originIndex{map[string]*api.Origin{}, map[string][]*api.Origin{}}
 		for _, origin := range origins {
 			isPlaylistOfID := func(name string) bool { return discovery.IsPlaylist(name) && f.isDerivedID(origin.ID, directory+name) }
@@ -161,9 +157,9 @@ type ownerSearch struct {
 	playlistCount int
 }
 
-// checkTitle objects to a title, or sets entry.Supersedes, if a file that previous lacks is in another video. A package becomes several
+// checkTitle refuses a title, or sets entry.Supersedes, if a file that previous lacks is in another video. A package becomes several
 // titles when its playlists leave the bucket, and titles become one when a playlist refers to them.
-func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, title *discovery.Title, previous *receipts.Receipt) (result *objection, _ error) {
+func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, title *discovery.Title, previous *receipts.Receipt) (result *refusal, _ error) {
 	search := &ownerSearch{ownerFinder: f, entry: entry, playlistCount: len(f.newReceipt(entry).PlaylistURLs)}
 	entry.Supersedes = map[string]string{}
 	members := slices.DeleteFunc(slices.Clone(title.Members), func(member discovery.Member) bool {
@@ -206,13 +202,13 @@ func (f *ownerFinder) selectSamples(series []discovery.Member) ([]discovery.Memb
 	return samples, err
 }
 
-func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) (result *objection, _ error) {
+func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) (result *refusal, _ error) {
 	owners, err := s.listOwners(ctx, member)
 	if err != nil {
 		return nil, err
 	}
 	isPlaylist := discovery.IsPlaylist(member.Name)
-	isEntry := s.playlistCount == 0 || isPlaylist && slices.Contains(s.entry.EntryNames, trimExtension(member.Name))
+	isEntry := s.playlistCount == 0 || isPlaylist && slices.Contains(s.entry.EntryNames, discovery.TrimExtension(member.Name))
 	isServed := s.playlistCount == 0 || isPlaylist || member.IsReferenced
 	for _, owner := range owners {
 		if !isServed && !owner.isEntry && !owner.isGuess {
@@ -243,8 +239,8 @@ func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) 
 	return result, nil
 }
 
-func newOmission(member discovery.Member, id, takedown string) *objection {
-	return &objection{importplan.Omit, fmt.Sprintf("%q is a file of video %q, which was %s; to store it, set its action to reimport in a plan", member.Name, id, takedown)}
+func newOmission(member discovery.Member, id, takedown string) *refusal {
+	return &refusal{importplan.Omit, fmt.Sprintf("%q is a file of video %q, which was %s; to store it, set its action to reimport in a plan", member.Name, id, takedown)}
 }
 
 // describeTakedown returns "" unless the video was deleted or changed after its import.
@@ -289,7 +285,7 @@ func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) (
 		name := strings.TrimPrefix(member.Name, directory)
 		for position, origin := range slices.Concat(index.byFile[name], index.byFile[discovery.FormatSeriesName(name)]) {
 			if !isKnown[origin.ID] {
-				isEntry := discovery.IsPlaylist(name) && slices.Contains(origin.Entries, trimExtension(name))
+				isEntry := discovery.IsPlaylist(name) && slices.Contains(origin.Entries, discovery.TrimExtension(name))
 				owners, isKnown[origin.ID] = append(owners, owner{id: origin.ID, isEntry: isEntry, isCertain: position < len(index.byFile[name])}), true
 			}
 		}
@@ -307,7 +303,7 @@ func (s *ownerSearch) guessOwners(member discovery.Member) (owners []owner) {
 	isPlaylist, directoryIDs := discovery.IsPlaylist(member.Name), s.listDirectoryIDs(member.Name)
 	switch isBelow := strings.Count(member.Name, "/") > strings.Count(s.entry.Name, "/"); {
 	case s.playlistCount == 1 && isPlaylist: // It may be a variant, also of a package that v0.7.0 imported.
-		directoryIDs = append(directoryIDs, s.listNamesakeIDs(member.Name)...)
+		directoryIDs = append(directoryIDs, s.listPrefixPlaylistIDs(member.Name)...)
 	case isPlaylist:
 		return append(owners, owner{id: directoryIDs[0], isEntry: isBelow, isGuess: true})
 	case s.playlistCount > 0:

@@ -184,20 +184,20 @@ func (p *planner) planTitle(ctx context.Context, entry *importplan.Entry, title 
 	if err != nil || previous != nil && (previous.Fingerprint == title.ComputeFingerprint() || previous.Endpoint == "") {
 		return err
 	}
-	var objection *objection
+	var refused *refusal
 	if !p.Reimport {
-		if objection, err = p.owners.checkTitle(ctx, entry, title, previous); err != nil {
+		if refused, err = p.owners.checkTitle(ctx, entry, title, previous); err != nil {
 			return err
 		}
 	}
-	if objection == nil && previous == nil && title.CheckComplete != nil {
+	if refused == nil && previous == nil && title.CheckComplete != nil {
 		if err := title.CheckComplete(ctx); errors.Is(err, discovery.ErrMayBeIncomplete) {
-			objection = newReview("%s: run the command again later, or pass --complete with its name", err)
+			refused = newReview("%s: run the command again later, or pass --complete with its name", err)
 		} else if err != nil {
 			return err
 		}
 	}
-	if objection == nil {
+	if refused == nil {
 		return nil
 	} else if previous == nil {
 		// Such a title is only compared with its video, or omitted because of that video's delete.
@@ -205,7 +205,7 @@ func (p *planner) planTitle(ctx context.Context, entry *importplan.Entry, title 
 			return err
 		}
 	}
-	entry.Action, entry.Reason = objection.action, objection.reason
+	entry.Action, entry.Reason = refused.action, refused.reason
 	return nil
 }
 

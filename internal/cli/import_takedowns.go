@@ -18,9 +18,9 @@ func (t *titleImport) checkOwners(ctx context.Context) (reason string, _ error) 
 	}
 	entry, finder := *t.entry, newOwnerFinder(t.importer, t.entry.Source, t.newIDDeriver())
 	finder.omitsGuesses = true
-	objection, err := finder.checkTitle(ctx, &entry, t.title, t.previous)
-	if objection != nil && objection.action == importplan.Omit {
-		return objection.reason, nil
+	refused, err := finder.checkTitle(ctx, &entry, t.title, t.previous)
+	if refused != nil && refused.action == importplan.Omit {
+		return refused.reason, nil
 	}
 	return "", err
 }
@@ -39,11 +39,8 @@ func (t *titleImport) checkSuperseded(ctx context.Context) (reason string, _ err
 		case len(t.entry.Public) == 0:
 			continue
 		}
-		var files *api.PublicFiles
-		if err := t.retryWhileBusy(ctx, id, func() (err error) {
-			files, err = t.client.GetPublicFiles(ctx, id)
-			return err
-		}); err != nil {
+		files, err := fetchWhileBusy(ctx, t.importer, id, func() (*api.PublicFiles, error) { return t.client.GetPublicFiles(ctx, id) })
+		if err != nil {
 			return "", err
 		} else if slices.ContainsFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Denied || !file.Public && mayHaveHides(files) }) {
 			return fmt.Sprintf("--public could publish a file that is hidden in video %q, which it contains; import it without --public", id), nil

@@ -53,7 +53,7 @@ func (i *importer) newReceipt(entry *importplan.Entry) receipts.Receipt {
 	}
 	for _, file := range entry.Files {
 		if discovery.IsPlaylist(file.Name) {
-			receipt.PlaylistURLs = append(receipt.PlaylistURLs, entry.Source+trimExtension(file.Name))
+			receipt.PlaylistURLs = append(receipt.PlaylistURLs, entry.Source+discovery.TrimExtension(file.Name))
 		}
 		if canBecomeTitle(file.Name) && (len(entry.Files) > 1 || file.Name != entry.Name) {
 			receipt.MemberHashes = append(receipt.MemberHashes, receipts.HashURL(entry.Source+file.Name))
@@ -99,12 +99,8 @@ func (i *importer) importTitle(ctx context.Context, flags applyFlags, entry *imp
 	return t.transferTitle(ctx)
 }
 
-func (i *importer) getVideo(ctx context.Context, id string) (record *api.Video, err error) {
-	err = i.retryWhileBusy(ctx, id, func() (err error) {
-		record, err = i.client.GetVideo(ctx, id)
-		return err
-	})
-	return record, err
+func (i *importer) getVideo(ctx context.Context, id string) (*api.Video, error) {
+	return fetchWhileBusy(ctx, i, id, func() (*api.Video, error) { return i.client.GetVideo(ctx, id) })
 }
 
 // isDeletion reports whether a lookup has failed because of a delete that this import must not undo.
@@ -268,26 +264,27 @@ func (t *titleImport) checkReplacement() error {
 	return nil
 }
 
-func (t *titleImport) checkEarlierHides(ctx context.Context) (reason string, err error) {
-	if !t.isReimport {
-		err = t.retryWhileBusy(ctx, t.title.ID, func() (err error) {
-			reason, err = checkEarlierHides(ctx, t.client, t.title.ID, t.entry.Public)
-			return err
-		})
+func (t *titleImport) checkEarlierHides(ctx context.Context) (reason string, _ error) {
+	if t.isReimport {
+		return "", nil
 	}
-	return reason, err
+	return fetchWhileBusy(ctx, t.importer, t.title.ID, func() (string, error) { return checkEarlierHides(ctx, t.client, t.title.ID, t.entry.Public) })
 }
 
-// retryWhileBusy outlasts a peak of viewers, during which gateways refuse uploads with 503, and an outage.
-func (i *importer) retryWhileBusy(ctx context.Context, subject string, call func() error) error {
-	_, err := backoff.Retry(ctx, func() (any, error) {
-		err := call()
+// fetchWhileBusy outlasts a peak of viewers, during which gateways refuse uploads with 503, and an outage.
+func fetchWhileBusy[T any](ctx context.Context, i *importer, subject string, call func() (T, error)) (T, error) {
+	return backoff.Retry(ctx, func() (T, error) {
+		result, err := call()
 		if err != nil && !client.IsTransient(err) && !errors.Is(err, client.ErrUnreachable) {
 			err = backoff.Permanent(err)
 		}
-		return nil, err
+		return result, err
 	}, backoff.WithMaxElapsedTime(importRetryTimeout), backoff.WithNotify(func(err error, _ time.Duration) {
 		i.printRetry(fmt.Errorf("%s: %w", subject, err))
 	}))
+}
+
+func (i *importer) retryWhileBusy(ctx context.Context, subject string, call func() error) error {
+	_, err := fetchWhileBusy(ctx, i, subject, func() (any, error) { return nil, call() })
 	return err
 }

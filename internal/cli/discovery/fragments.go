@@ -81,7 +81,7 @@ func findRenditions(presentations []*presentation, t *tree) map[*presentation]er
 		if !p.hasOnlyMediaPlaylists() {
 			continue
 		}
-		stem := trimExtension(t.directory + p.entries[0].path)
+		stem := TrimExtension(t.directory + p.entries[0].path)
 		name := path.Base(stem)
 		if isGenericName(name) && !renditionPattern.MatchString(name) {
 			name = path.Base(path.Dir(stem))
@@ -133,7 +133,7 @@ func (s seriesSet) addFile(file File) {
 // checkSeparate fails if the files seem to be the segments of one stream.
 func (s *segmentSeries) checkSeparate(ctx context.Context, source Source) error {
 	if len(s.first) == 1 || s.numbers[1]-s.numbers[0] > maxSegmentDistance {
-		if isRecent(s.first[0]) && s.first[0].Size <= maxSegmentBytes && firstNumberPattern.MatchString(trimExtension(path.Base(s.first[0].Name))) {
+		if isRecent(s.first[0]) && s.first[0].Size <= maxSegmentBytes && firstNumberPattern.MatchString(TrimExtension(path.Base(s.first[0].Name))) {
 			return newSegmentNameError(s.first[0])
 		}
 		return nil
@@ -154,7 +154,7 @@ func (s *segmentSeries) checkSeparate(ctx context.Context, source Source) error 
 
 // checkFileComplete is Title.CheckComplete for a single file.
 func checkFileComplete(ctx context.Context, source Source, file File, allSeries seriesSet) error {
-	stem := trimExtension(path.Base(file.Name))
+	stem := TrimExtension(path.Base(file.Name))
 	if hasExtension(file.Name, ".ts") && packagerNamePattern.MatchString(stem) || file.Size <= maxInitBytes && initNamePattern.MatchString(stem) {
 		return newSegmentNameError(file)
 	} else if series := allSeries[FormatSeriesName(file.Name)]; series != nil {

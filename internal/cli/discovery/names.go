@@ -81,7 +81,8 @@ func ListAncestors(name string) iter.Seq[string] {
 	}
 }
 
-func trimExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
+// TrimExtension returns name up to its last dot.
+func TrimExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
 
 // convertToPath returns the path in an archive of a relative name, without empty segments and dot segments.
 func convertToPath(relativeName string) (string, error) {

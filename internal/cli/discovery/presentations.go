@@ -15,7 +15,7 @@ type presentation struct {
 	name string
 	// isGeneric means that an entry has a name such as master.m3u8, or that of its directory.
 	isGeneric bool
-	// sharesDirectory means that name is a directory that has since got other titles.
+	// sharesDirectory means that name is a directory that has since received other titles.
 	sharesDirectory bool
 	// paths are those of the entries and of the files that they reference.
 	paths   map[string]bool
@@ -54,7 +54,7 @@ func findPresentations(t *tree, documents documentSet, rootName string) []*prese
 		}
 		p := bySet[set]
 		documents.addReachablePaths(p.paths, entry.path)
-		p.entryNames = append(p.entryNames, trimExtension(entry.path), names[entry])
+		p.entryNames = append(p.entryNames, TrimExtension(entry.path), names[entry])
 		if p.entries = append(p.entries, entry); isDirectoryName(names[entry]) && (!p.isGeneric || len(names[entry]) < len(p.name)) {
 			p.name, p.isGeneric = names[entry], true
 		}
@@ -94,7 +94,7 @@ func listEntries(t *tree, documents documentSet) (entries []*document) {
 func nameEntries(entries []*document, treeName string) map[*document]string {
 	names, byDirectory := map[*document]string{}, map[string][]*document{}
 	for _, entry := range entries {
-		directory, stem := path.Split(trimExtension(entry.path))
+		directory, stem := path.Split(TrimExtension(entry.path))
 		names[entry], byDirectory[directory] = directory+stem, append(byDirectory[directory], entry)
 		if isGenericName(stem) && isGenericName(directory) {
 			names[entry] = getDirectory(strings.TrimSuffix(directory, "/"))

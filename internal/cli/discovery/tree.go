@@ -118,7 +118,7 @@ func newDivision(presentations []*presentation, documents documentSet) *division
 			d.owners[p.name] = p
 		}
 		for _, entry := range p.entries {
-			if d.namesakes[trimExtension(entry.path)] = p; entry.err != nil {
+			if d.namesakes[TrimExtension(entry.path)] = p; entry.err != nil {
 				d.invalidDirectories[getDirectory(entry.path)] = true
 			}
 		}
@@ -213,7 +213,7 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 			if renditionErrors[p] != nil || !p.hasOnlyMediaPlaylists() {
 				return renditionErrors[p]
 			}
-			return w.checkSettled(ctx, title, t)
+			return w.checkQuiescent(ctx, title, t)
 		})
 		w.VisitTitle(title)
 	}

@@ -221,7 +221,7 @@ func (w *walker) visitIfVideo(ctx context.Context, file File, series seriesSet, 
 			if err := checkFileComplete(ctx, w.source, file, series); err != nil || !hasExtension(file.Name, ".ts") {
 				return err
 			}
-			return w.checkSettled(ctx, title, t)
+			return w.checkQuiescent(ctx, title, t)
 		})
 		w.VisitTitle(title)
 	}

@@ -117,7 +117,7 @@ func (e *Entry) Validate() error {
 	}
 	isUsed := map[string]bool{}
 	for _, file := range e.Files {
-		if err := file.validate(len(e.Files) == 1, isUsed[file.Path]); err != nil {
+		if err := file.checkFields(len(e.Files) == 1, isUsed[file.Path]); err != nil {
 			return fmt.Errorf("file %.200q: %w", file.Name, err)
 		}
 		isUsed[file.Path] = true
@@ -128,7 +128,7 @@ func (e *Entry) Validate() error {
 	return nil
 }
 
-func (f *File) validate(isOnlyFile, isDuplicate bool) error {
+func (f *File) checkFields(isOnlyFile, isDuplicate bool) error {
 	switch {
 	case f.Name == "" || f.Size < 0 || f.Size == 0 && f.EntityTag == "":
 		return errors.New("expected the name, size and etag of an object, as in its listing")

@@ -37,8 +37,8 @@ type partLayout struct {
 	attemptCount int
 }
 
-// load assumes in the first attempt that all parts but the last have one size, as every common tool writes them.
-func (l *partLayout) load(ctx context.Context, b *Bucket, file discovery.File) error {
+// loadSizes assumes in the first attempt that all parts but the last have one size, as every common tool writes them.
+func (l *partLayout) loadSizes(ctx context.Context, b *Bucket, file discovery.File) error {
 	_, suffix, _ := strings.Cut(file.EntityTag, "-")
 	count, _ := strconv.Atoi(suffix)
 	if l.attemptCount++; count < 1 || count > maxPartCount {

@@ -78,7 +78,7 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 	checksum := expected.Type.Hasher() // nil without a checksum
 	if composite := findCompositeChecksum(file.EntityTag, header); isWhole && composite.IsSet() {
 		timer.Stop() // Each request for a part has its own timeout.
-		if err := layout.load(ctx, b, file); err != nil {
+		if err := layout.loadSizes(ctx, b, file); err != nil {
 			return err
 		} else if timer.Reset(idleTimeout); layout.sizes != nil {
 			expected, checksum = composite, newCompositeHash(composite.Type, layout.sizes)

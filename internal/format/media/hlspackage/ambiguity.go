@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -89,16 +88,16 @@ func (v *validator) checkAmbiguity(entry *File) error {
 	var candidates []string
 	for _, file := range others {
 		if other := reader.readTitle(file); selected != nil && other != nil && !selected.precedes(other) {
-			candidates = append(candidates, other.describe())
+			candidates = append(candidates, other.formatCandidate())
 		}
 	}
 	if len(candidates) == 0 {
 		return nil
 	}
-	return newAmbiguityError(append([]string{selected.describe()}, candidates...))
+	return newAmbiguityError(append([]string{selected.formatCandidate()}, candidates...))
 }
 
-func (t *title) describe() string { return fmt.Sprintf("%q (%.0f s)", t.file.Path, t.seconds) }
+func (t *title) formatCandidate() string { return fmt.Sprintf("%q (%.0f s)", t.file.Path, t.seconds) }
 
 func newAmbiguityError(candidates []string) error {
 	list := strings.Join(candidates[:min(len(candidates), maxNamedCandidateCount)], ", ")
@@ -197,12 +196,8 @@ func (r *titleReader) readMPD(file *File) *title {
 	if r.mpdCount++; r.mpdCount > maxComparedMPDCount {
 		return nil
 	}
-	text, err := r.peekText(file)
-	if err != nil {
-		return nil
-	}
-	representations, err := dash.ListReferences(file.Path, text, r.HasFile, maxReferenceCount)
-	if err != nil {
+	representations := r.peekMPD(file)
+	if representations == nil {
 		return nil
 	}
 	result := &title{file: file}

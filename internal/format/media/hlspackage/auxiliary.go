@@ -25,12 +25,8 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 	} else if entry.GetDepth() <= mpd.GetDepth() {
 		return false
 	}
-	text, err := v.peekText(mpd)
-	if err != nil {
-		return false
-	}
-	representations, err := dash.ListReferences(mpd.Path, text, v.HasFile, maxReferenceCount)
-	if err != nil {
+	representations := v.peekMPD(mpd)
+	if representations == nil {
 		return false
 	}
 	differenceSeconds := representations[len(representations)-1].EndSeconds
@@ -38,6 +34,16 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 		differenceSeconds -= segment.Seconds
 	}
 	return math.Abs(differenceSeconds) > toleratedDurationSeconds
+}
+
+// peekMPD returns nil after an error, which addMPD reports.
+func (v *validator) peekMPD(file *File) []dash.Representation {
+	if text, err := v.peekText(file); err == nil {
+		if representations, err := dash.ListReferences(file.Path, text, v.HasFile, maxReferenceCount); err == nil {
+			return representations
+		}
+	}
+	return nil
 }
 
 func isTextOrImage(segment hls.Reference) bool {

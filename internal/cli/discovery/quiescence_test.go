@@ -36,11 +36,11 @@ func TestMediaPlaylistIsNoTitleWhileAWriterIsActive(t *testing.T) {
 		libraryCount                     int
 		isRefused                        bool
 	}{
-		"next rendition":           {directory: "ep/", laterName: "ep/french.m3u8", offset: 9 * time.Second, expectedWait: settleDuration, isRefused: true},
-		"segment of a sibling":     {directory: "ep/1/", laterName: "ep/2/7.m4s", offset: time.Second, expectedWait: settleDuration, isRefused: true},
+		"next rendition":           {directory: "ep/", laterName: "ep/french.m3u8", offset: 9 * time.Second, expectedWait: quiescenceDuration, isRefused: true},
+		"segment of a sibling":     {directory: "ep/1/", laterName: "ep/2/7.m4s", offset: time.Second, expectedWait: quiescenceDuration, isRefused: true},
 		"master after the listing": {directory: "ep/1/", laterName: "ep/master.m3u8", offset: time.Second, delay: time.Minute, isRefused: true},
 		"finished writer":          {directory: "ep/", age: 6 * time.Second, expectedWait: 4 * time.Second},
-		"another title":            {directory: "ep/", laterName: "other/0.m4s", offset: time.Second, expectedWait: settleDuration},
+		"another title":            {directory: "ep/", laterName: "other/0.m4s", offset: time.Second, expectedWait: quiescenceDuration},
 		"library":                  {directory: "films/a/", laterName: "films/b/0.m4s", offset: time.Second, libraryCount: 40},
 		"old title":                {directory: "ep/", age: 48 * time.Hour, laterName: "ep/french.m3u8", offset: time.Second},
 	} {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// settleDuration without a new object shows that no writer is copying a package.
-	settleDuration = 10 * time.Second
+	// quiescenceDuration without a new object shows that no writer is copying a package.
+	quiescenceDuration = 10 * time.Second
 	// maxWriteDuration bounds the time between the first and the last object of a package.
 	maxWriteDuration = 24 * time.Hour
 	// A directory with more playlists or files is a library, in which unrelated titles may arrive at any time.
@@ -45,13 +45,13 @@ func (w *walker) readDirectoryState(ctx context.Context, directory string) (*dir
 	return state, nil
 }
 
-// observeWrites waits until the newest object below directory is settleDuration old, and fails if another arrives.
+// observeWrites waits until the newest object below directory is quiescenceDuration old, and fails if another arrives.
 func (w *walker) observeWrites(ctx context.Context, directory string) (playlists []string, _ error) {
 	before, err := w.readDirectoryState(ctx, directory)
 	if before == nil {
 		return nil, err
 	}
-	delay := min(time.Until(before.newest.ModifiedAt.Add(settleDuration)), settleDuration)
+	delay := min(time.Until(before.newest.ModifiedAt.Add(quiescenceDuration)), quiescenceDuration)
 	if delay <= 0 {
 		return before.playlists, nil
 	} else if !wait.Sleep(ctx, delay) {
@@ -64,9 +64,9 @@ func (w *walker) observeWrites(ctx context.Context, directory string) (playlists
 	return before.playlists, err
 }
 
-// checkSettled fails while a writer is active in the directory that a package with this title as a part would have.
+// checkQuiescent fails while a writer is active in the directory that a package with this title as a part would have.
 // t is the tree in which the walk has found the title, or nil.
-func (w *walker) checkSettled(ctx context.Context, title *Title, t *tree) error {
+func (w *walker) checkQuiescent(ctx context.Context, title *Title, t *tree) error {
 	if !slices.ContainsFunc(title.Members, func(member Member) bool { return isRecent(member.File) }) {
 		return nil
 	}
