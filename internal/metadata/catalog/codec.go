@@ -30,12 +30,6 @@ var cborEncoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode()
 
 // encodeValue encodes anything but a record. Fields are stored by name, so new ones can be added.
 func encodeValue(value any) string {
-	switch hiding := value.(type) {
-	case video.Hiding:
-		value = newStoredHiding(hiding)
-	case *video.Hiding:
-		value = newStoredHiding(*hiding)
-	}
 	encoded, err := cborEncoding.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("catalog value of type %T cannot be encoded: %v", value, err))
