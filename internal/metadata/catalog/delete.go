@@ -22,10 +22,18 @@ func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition vid
 	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition}).runDelete)
 }
 
+// SalvageDelete is DeleteVideoIf for a delete that retired nodes have recorded at order. It keeps
+// that order, so that their later uploads can still be salvaged.
+func (c *Catalog) SalvageDelete(ctx context.Context, id string, precondition video.Precondition, order uint64) error {
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, salvagedOrder: order}).runDelete)
+}
+
 type videoDelete struct {
 	*Catalog
 	id           string
 	precondition video.Precondition
+	// salvagedOrder, unless 0, replaces the present time as the order of the deletion.
+	salvagedOrder uint64
 
 	// prepareCommit sets the other fields. retired is nil if the video has no current version.
 	isDuringRebuild bool
@@ -93,7 +101,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	}
 
 	next := &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+d.id, current.revision), hasRevision(deletionPrefix+d.id, current.deletionRevision)}}
-	order := max(encodeTime(current.deletedAt), encodeTime(now))
+	order := max(encodeTime(current.deletedAt), cmp.Or(d.salvagedOrder, encodeTime(now)))
 	if d.isDuringRebuild {
 		if err := checkChallenge(ctx); err != nil {
 			return nil, err
