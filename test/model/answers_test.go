@@ -80,6 +80,7 @@ func (c client) checkVersions() (current int, retained []int, isAnswered bool) {
 	if current = noVersion; !c.isAnswer(err) {
 		return current, nil, false
 	}
+	c.model.update(func() { c.model.hasUnconfirmedWrite = c.model.hasUnconfirmedWrite && c.isWriting })
 	for _, record := range records {
 		retained = append(retained, c.model.findVersion(record.Version))
 	}

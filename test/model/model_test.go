@@ -156,7 +156,7 @@ type videoModel struct {
 	mutex sync.Mutex // for the storage nodes, which check each deletion while a client writes
 	// states holds those that fit all writes and answers.
 	states stateSet
-	// hasUnconfirmedWrite means that a write is running or has failed, so that a read may need storage nodes.
+	// hasUnconfirmedWrite means that a write is running or has failed since the last answer, so that a read may need storage nodes.
 	hasUnconfirmedWrite bool
 	versions            []*uploadedVersion
 	// The purge hook must be called after the last acknowledged takedown.
@@ -228,7 +228,7 @@ func (m *videoModel) trackWrite(effect func(*videoState), partialEffects []func(
 	result := send()
 	m.update(func() { // Reads during the write may have excluded states.
 		m.states = m.states.selectStates(func(state *videoState) bool { return allowed[result][*state] })
-		m.hasUnconfirmedWrite = result != outcomeApplied
+		m.hasUnconfirmedWrite = result == outcomeUnknown
 	})
 }
 
