@@ -3,6 +3,7 @@ package takedown
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"time"
@@ -21,6 +22,11 @@ const (
 	UnknownCommitOrder = math.MaxUint64
 	// maxCatalogPollAge is the age from which the storage nodes are polled too.
 	maxCatalogPollAge = 2500 * time.Millisecond
+	// demandLifetime exceeds the time between the requests of a playing viewer.
+	demandLifetime = time.Minute
+	// A tick starts at least minCallsPerTick calls, and enough to reach every node within pollInterval.
+	markerTickInterval = 100 * time.Millisecond
+	minCallsPerTick    = 64
 	// maxOrderLag exceeds the time between the choice of a removal's order and its commit.
 	maxOrderLag = time.Minute
 	// A request that finds no evidence, as after a pause of the process, waits for the next poll.
@@ -28,18 +34,60 @@ const (
 	evidenceRetryInterval = 50 * time.Millisecond
 )
 
-// PollMarkers takes removals from the storage nodes whenever the catalog is unreachable or incomplete, until ctx ends.
+// PollMarkers takes removals from the storage nodes for the videos that are in use while their shard is
+// unreachable or incomplete, until ctx ends (journal/marker-polls.md).
 func (m *Monitor) PollMarkers(ctx context.Context, client *http.Client, listNodes func(context.Context) []cluster.Node) {
-	poller := &markerPoller{client: client, removals: &m.marked, nodes: map[video.NodeID]*polledNode{}}
-	wait.Repeat(ctx, pollInterval, func() {
-		catalogPolledAt := m.getOldestCatalogPoll()
-		if poller.updateNodes(listNodes(ctx), catalogPolledAt); time.Since(catalogPolledAt) < maxCatalogPollAge {
-			poller.clearRemovals()
-		} else {
-			poller.minOrder = uint64(m.catalog.Now().Add(-time.Since(catalogPolledAt) - maxOrderLag).UnixNano())
-			poller.pollNodes(ctx, catalogPolledAt)
+	poller, ticker := newMarkerPoller(client, &m.marked), time.NewTicker(markerTickInterval)
+	defer ticker.Stop()
+	var isNeeded map[int]bool
+	var listedAt time.Time
+	for hasNewAnswer, isPolling := false, false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case answer := <-poller.answers:
+			poller.recordAnswer(answer)
+			hasNewAnswer = true
+			continue
+		case <-ticker.C:
 		}
-	})
+		catalogPolledAt, isListed := m.getOldestCatalogPoll(), time.Since(listedAt) >= pollInterval
+		if isListed {
+			poller.updateNodes(listNodes(ctx), catalogPolledAt)
+			listedAt = time.Now()
+		}
+		wasPolling, previous := isPolling, isNeeded
+		if isPolling = time.Since(catalogPolledAt) >= maxCatalogPollAge; !isPolling {
+			if isNeeded = nil; wasPolling {
+				poller.clearRemovals()
+			}
+			continue
+		}
+		if isNeeded = m.listNeededPartitions(); isListed || !maps.Equal(isNeeded, previous) {
+			poller.selectNodes(catalogPolledAt, isNeeded)
+		}
+		if hasNewAnswer || len(isNeeded) > len(previous) {
+			poller.updatePollTimes(catalogPolledAt)
+			hasNewAnswer = false
+		}
+		poller.minOrder = uint64(m.catalog.Now().Add(-time.Since(catalogPolledAt) - maxOrderLag).UnixNano())
+		poller.startCalls(ctx, catalogPolledAt, max(minCallsPerTick, len(poller.nodes)/int(pollInterval/markerTickInterval)))
+	}
+}
+
+// listNeededPartitions returns those of the videos whose evidence was checked within demandLifetime, and whose shard is late.
+func (m *Monitor) listNeededPartitions() map[int]bool {
+	isNeeded, isFenceLate := map[int]bool{}, time.Since(*m.incarnationPolledAt.Load()) >= maxCatalogPollAge
+	for index := range m.shards {
+		if shard := &m.shards[index]; isFenceLate || time.Since(*shard.completeAt.Load()) >= maxCatalogPollAge {
+			for partition := range shard.checkedAt {
+				if checkedAt := shard.checkedAt[partition].Load(); checkedAt != nil && time.Since(*checkedAt) < demandLifetime {
+					isNeeded[partition] = true
+				}
+			}
+		}
+	}
+	return isNeeded
 }
 
 func (m *Monitor) getOldestCatalogPoll() time.Time {
@@ -52,8 +100,13 @@ func (m *Monitor) getOldestCatalogPoll() time.Time {
 	return oldest
 }
 
+// hasEvidence also makes PollMarkers cover the video.
 func (m *Monitor) hasEvidence(videoID string, maxAge time.Duration) bool {
-	return time.Since(selectLatest(*m.shards[m.catalog.GetShardIndex(videoID)].completeAt.Load(), m.marked.getPollTime(markers.GetPartition(videoID)))) < maxAge
+	shard, partition, now := &m.shards[m.catalog.GetShardIndex(videoID)], markers.GetPartition(videoID), time.Now()
+	if checkedAt := shard.checkedAt[partition].Load(); checkedAt == nil || now.Sub(*checkedAt) > pollInterval {
+		shard.checkedAt[partition].Store(new(now))
+	}
+	return now.Sub(selectLatest(*shard.completeAt.Load(), m.marked.getPollTime(partition))) < maxAge
 }
 
 // CheckMarkers is CheckRemovals, but also returns catalog.ErrNotFound if a storage node has reported the version's removal.

@@ -15,24 +15,34 @@ import (
 )
 
 const (
-	markerPollTimeout = 2 * time.Second
+	// nodePollInterval leaves an answer 2.5 s within the 4.5 s of an authorization.
+	nodePollInterval = 2 * time.Second
+	// markerCallTimeout equals that of a handshake. A call that is canceled closes its connection, so a shorter one would multiply the handshakes under overload.
+	markerCallTimeout = 5 * time.Second
+	// maxUnlistedAge is the time for which a complete catalog must lack a node before the poller drops it.
+	maxUnlistedAge = 3 * time.Second
 	// maxMarkerWriteTime bounds the time between the first and the last marker of an acknowledged write.
 	maxMarkerWriteTime = 10 * time.Second
 )
+
+// clusterQuorum is the index of the quorum that serves every partition.
+const clusterQuorum = markers.PartitionCount
 
 // markedRemovals holds the removals that storage nodes have reported. It is safe for concurrent use, with one writer.
 type markedRemovals struct {
 	references     sync.Map // as keys
 	deletionOrders sync.Map // the highest of each video ID
-	// polledAt is the start of the last poll that had a quorum, for each partition of the video IDs.
-	polledAt [markers.PartitionCount]atomic.Pointer[time.Time]
+	// polledAt is a time since which a quorum has answered: for each partition of the video IDs, and last for the cluster.
+	polledAt [markers.PartitionCount + 1]atomic.Pointer[time.Time]
 }
 
-func (r *markedRemovals) getPollTime(partition int) time.Time {
-	if polledAt := r.polledAt[partition].Load(); polledAt != nil {
-		return *polledAt
+func (r *markedRemovals) getPollTime(partition int) (latest time.Time) {
+	for _, quorum := range [...]int{partition, clusterQuorum} {
+		if polledAt := r.polledAt[quorum].Load(); polledAt != nil {
+			latest = selectLatest(latest, *polledAt)
+		}
 	}
-	return time.Time{}
+	return latest
 }
 
 func (r *markedRemovals) addRemoval(removal control.Removal) {
@@ -54,17 +64,37 @@ func (r *markedRemovals) containsVersion(reference video.Reference, commitOrder 
 
 // markerPoller reads removals from the storage nodes. Two quorums include a holder of each acknowledged removal:
 // all but markers.MaxUnreadNodes nodes of the cluster, and markers.MinReadNodes nodes of its partition's range, for markers.RegistryLease.
+// It has at most one call to each node, and one goroutine uses it.
 type markerPoller struct {
 	client   *http.Client
 	removals *markedRemovals
 	nodes    map[video.NodeID]*polledNode
 	minOrder uint64 // of the removals that the last poll of the catalog may have missed
+
+	answers chan nodeAnswer
+}
+
+func newMarkerPoller(client *http.Client, removals *markedRemovals) *markerPoller {
+	return &markerPoller{client: client, removals: removals, nodes: map[video.NodeID]*polledNode{}, answers: make(chan nodeAnswer)}
 }
 
 type polledNode struct {
 	cluster.Node
 	registeredAt time.Time // when the registry last listed the node
-	readAt       time.Time // the start of the last poll that it answered
+	partitions   []int     // in whose range it is
+	isNeeded     bool
+	hasOpenCall  bool
+	calledAt     time.Time
+	// The following fields are from its last answer. readAt is the start of that call.
+	readAt, completeSince time.Time
+	isDrained             bool
+	newNodeCount          int
+}
+
+type nodeAnswer struct {
+	node       *polledNode
+	list       *control.RemovalList // nil after an error
+	answeredAt time.Time
 }
 
 // updateNodes keeps an unregistered node until a complete catalog has confirmed its removal.
@@ -78,7 +108,7 @@ func (p *markerPoller) updateNodes(registered []cluster.Node, catalogPolledAt ti
 		}
 	}
 	for id, node := range p.nodes {
-		if catalogPolledAt.Sub(node.registeredAt) > pollInterval+markerPollTimeout {
+		if catalogPolledAt.Sub(node.registeredAt) > maxUnlistedAge {
 			delete(p.nodes, id)
 		}
 	}
@@ -86,89 +116,126 @@ func (p *markerPoller) updateNodes(registered []cluster.Node, catalogPolledAt ti
 
 // clearRemovals leaves the decision to the catalog, whose rebuild may have undone an unacknowledged removal.
 func (p *markerPoller) clearRemovals() {
-	for partition := range markers.PartitionCount {
-		p.removals.polledAt[partition].Store(nil)
+	for quorum := range p.removals.polledAt {
+		p.removals.polledAt[quorum].Store(nil)
 	}
 	p.removals.references.Clear()
 	p.removals.deletionOrders.Clear()
 	for _, node := range p.nodes {
-		node.readAt = time.Time{}
+		node.readAt, node.calledAt, node.isNeeded = time.Time{}, time.Time{}, false
 	}
 }
 
-// partitionQuorum is the state of one partition in one poll.
-type partitionQuorum struct {
-	requiredSince time.Time // A node is read only if it remembers the removals since then.
-	unreadCount   int       // in the cluster
-	readCount     int       // in the partition's range
+// selectNodes computes the ranges, and marks the nodes whose answers the partitions of isNeeded depend on.
+func (p *markerPoller) selectNodes(catalogPolledAt time.Time, isNeeded map[int]bool) {
+	var members []cluster.Node
+	for _, node := range p.nodes {
+		if node.partitions, node.isNeeded = node.partitions[:0], false; !markers.IsRemoved(&node.Node) {
+			members = append(members, node.Node)
+		}
+	}
+	if len(isNeeded) == 0 {
+		return
+	}
+	// After the lease, any node may have left a range.
+	needsCluster := time.Since(catalogPolledAt) > markers.RegistryLease
+	if !needsCluster {
+		ring := markers.NewRemovalRing(members)
+		for partition := range markers.PartitionCount {
+			activeCount := 0
+			for _, id := range ring.ListRange(partition, 0) {
+				node := p.nodes[id]
+				node.partitions, node.isNeeded = append(node.partitions, partition), node.isNeeded || isNeeded[partition]
+				if !node.IsLeaving() {
+					activeCount++
+				}
+			}
+			// Otherwise the range has its quorum whenever the cluster does.
+			needsCluster = needsCluster || isNeeded[partition] && activeCount < markers.MinReadNodes+markers.MaxUnreadNodes
+		}
+	}
+	for _, node := range p.nodes {
+		node.isNeeded = node.isNeeded || needsCluster
+	}
 }
 
-// createQuorums also returns the partitions in whose range each node is, in ascending order.
-func (p *markerPoller) createQuorums(catalogPolledAt time.Time) ([]partitionQuorum, map[video.NodeID][]int) {
-	var nodes []cluster.Node
+// startCalls calls up to maxCount of the needed nodes that are due, and returns their number. Each sends to p.answers, unless ctx ends.
+func (p *markerPoller) startCalls(ctx context.Context, catalogPolledAt time.Time, maxCount int) int {
+	var due []*polledNode
+	var lastNodeID video.NodeID
+	for id, node := range p.nodes {
+		if lastNodeID = max(lastNodeID, id); node.isNeeded && !node.hasOpenCall && time.Since(node.calledAt) >= nodePollInterval {
+			due = append(due, node)
+		}
+	}
+	slices.SortFunc(due, func(a, b *polledNode) int { return a.calledAt.Compare(b.calledAt) })
+	due = due[:min(len(due), maxCount)]
+	for _, node := range due {
+		node.hasOpenCall, node.calledAt = true, time.Now()
+		id, address := node.ID, node.Address
+		request := &control.ListRemovalsRequest{MaxAge: time.Since(selectLatest(catalogPolledAt, node.readAt)) + markerCallTimeout, LastNodeID: lastNodeID, MinOrder: p.minOrder}
+		go func() {
+			callContext, cancel := context.WithTimeout(ctx, markerCallTimeout)
+			defer cancel()
+			list, _ := control.ListRemovals.CallNode(callContext, p.client, id, address, request) // A later call repeats what fails.
+			select {
+			case p.answers <- nodeAnswer{node, list, time.Now()}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+	return len(due)
+}
+
+// recordAnswer ignores a call from before clearRemovals, whose request relied on the cleared answers.
+func (p *markerPoller) recordAnswer(answer nodeAnswer) {
+	node, list := answer.node, answer.list
+	if node.hasOpenCall = false; list == nil || node.calledAt.IsZero() {
+		return
+	}
+	for _, removal := range list.Removals {
+		p.removals.addRemoval(removal)
+	}
+	node.readAt, node.completeSince = node.calledAt, answer.answeredAt.Add(-list.CompleteAge)
+	node.isDrained, node.newNodeCount = list.IsDrained, list.NewNodeCount
+}
+
+// updatePollTimes sets the time of each quorum to that of the oldest answer among the newest that suffice.
+func (p *markerPoller) updatePollTimes(catalogPolledAt time.Time) {
+	var members []*polledNode
 	for _, node := range p.nodes {
 		if !markers.IsRemoved(&node.Node) {
-			nodes = append(nodes, node.Node)
+			members = append(members, node)
 		}
 	}
-	ring, quorums, partitionsByNode := markers.NewRemovalRing(nodes), make([]partitionQuorum, markers.PartitionCount), map[video.NodeID][]int{}
-	for partition := range quorums {
-		quorums[partition] = partitionQuorum{unreadCount: len(nodes), requiredSince: selectLatest(catalogPolledAt, p.removals.getPollTime(partition).Add(-maxMarkerWriteTime))}
-		for _, id := range ring.ListRange(partition, 0) {
-			partitionsByNode[id] = append(partitionsByNode[id], partition)
+	slices.SortFunc(members, func(a, b *polledNode) int { return b.readAt.Compare(a.readAt) })
+	var previousTimes [len(p.removals.polledAt)]time.Time
+	var readCounts [len(previousTimes)]int
+	for quorum := range previousTimes {
+		previousTimes[quorum] = p.removals.getPollTime(quorum)
+	}
+	newNodeCount := 0
+	countNode := func(node *polledNode, quorum, requiredCount int) {
+		// A node counts only if it remembers the removals that the previous evidence may lack.
+		previous := previousTimes[quorum]
+		if !node.readAt.After(previous) || node.completeSince.After(selectLatest(catalogPolledAt, previous.Add(-maxMarkerWriteTime))) {
+			return
+		}
+		// Each new node may have displaced one of the range.
+		if readCounts[quorum]++; readCounts[quorum]-newNodeCount >= requiredCount {
+			previousTimes[quorum] = node.readAt
+			p.removals.polledAt[quorum].Store(new(node.readAt))
 		}
 	}
-	return quorums, partitionsByNode
-}
-
-// pollNodes records the removals that were committed after catalogPolledAt.
-func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, markerPollTimeout)
-	defer cancel()
-	startedAt := time.Now()
-	quorums, partitionsByNode := p.createQuorums(catalogPolledAt)
-	if startedAt.Sub(catalogPolledAt) > markers.RegistryLease {
-		clear(partitionsByNode) // Any of its nodes may have left a range.
-	}
-	var (
-		mutex        sync.Mutex
-		calls        sync.WaitGroup
-		lastNodeID   video.NodeID
-		newNodeCount int
-	)
-	for id := range p.nodes {
-		lastNodeID = max(lastNodeID, id)
-	}
-	for _, node := range p.nodes {
-		calls.Go(func() {
-			request := &control.ListRemovalsRequest{MaxAge: startedAt.Sub(selectLatest(catalogPolledAt, node.readAt)) + markerPollTimeout, LastNodeID: lastNodeID, MinOrder: p.minOrder}
-			list, err := control.ListRemovals.CallNode(ctx, p.client, node.ID, node.Address, request)
-			if err != nil {
-				return
+	for _, node := range members {
+		newNodeCount = max(newNodeCount, node.newNodeCount)
+		countNode(node, clusterQuorum, len(members)-markers.MaxUnreadNodes)
+		if !node.isDrained && node.Mode != cluster.ModeDrained {
+			for _, partition := range node.partitions {
+				countNode(node, partition, markers.MinReadNodes)
 			}
-			answeredAt, partitions := time.Now(), partitionsByNode[node.ID]
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, removal := range list.Removals {
-				p.removals.addRemoval(removal)
-			}
-			node.readAt, newNodeCount = startedAt, max(newNodeCount, list.NewNodeCount)
-			for partition := range quorums {
-				quorum := &quorums[partition]
-				if markers.IsRemoved(&node.Node) || list.CompleteAge < answeredAt.Sub(quorum.requiredSince) {
-					continue
-				}
-				if _, isInRange := slices.BinarySearch(partitions, partition); isInRange && !list.IsDrained && node.Mode != cluster.ModeDrained {
-					quorum.readCount++
-				}
-				// Each new node may have displaced one of the range.
-				if quorum.unreadCount--; quorum.unreadCount+newNodeCount <= markers.MaxUnreadNodes || quorum.readCount-newNodeCount >= markers.MinReadNodes {
-					p.removals.polledAt[partition].Store(&startedAt)
-				}
-			}
-		})
+		}
 	}
-	calls.Wait()
 }
 
 func selectLatest(a, b time.Time) time.Time {

@@ -25,11 +25,24 @@ func startPoller(t *testing.T, removals *markedRemovals, listRemovals func(video
 	control.ListRemovals.Handle(mux, func(ctx context.Context, _ *control.ListRemovalsRequest) (*control.RemovalList, error) {
 		return listRemovals(control.GetExpectedNodeID(ctx))
 	})
-	poller := &markerPoller{client: &http.Client{Transport: handlerTransport{mux}}, removals: removals, nodes: map[video.NodeID]*polledNode{}}
+	poller := newMarkerPoller(&http.Client{Transport: handlerTransport{mux}}, removals)
 	for id := range video.NodeID(20) {
 		poller.updateNodes([]cluster.Node{{ID: id + 1, Role: cluster.RoleStorage, Mode: cluster.ModeActive, Address: "storage"}}, time.Time{})
 	}
 	return poller
+}
+
+// pollNodes is one round of PollMarkers for all partitions.
+func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time) {
+	isNeeded := map[int]bool{}
+	for partition := range markers.PartitionCount {
+		isNeeded[partition] = true
+	}
+	p.selectNodes(catalogPolledAt, isNeeded)
+	for range p.startCalls(ctx, catalogPolledAt, len(p.nodes)) {
+		p.recordAnswer(<-p.answers)
+	}
+	p.updatePollTimes(catalogPolledAt)
 }
 
 type handlerTransport struct{ http.Handler }

@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -44,6 +45,8 @@ type shardState struct {
 	// gapAt is set after a gap in the log has ended, and before the open versions are listed. A version
 	// that was looked up earlier is therefore either in that list, or Track sees gapAt.
 	gapAt atomic.Pointer[time.Time]
+	// checkedAt is the last check of evidence in each partition, to a second.
+	checkedAt [markers.PartitionCount]atomic.Pointer[time.Time]
 	// unconfirmed holds as keys the references that the next poll looks up.
 	unconfirmed sync.Map
 	// pending holds the removals that the loss of the catalog could still undo. Only pollShard uses it.
