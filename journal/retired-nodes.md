@@ -33,3 +33,6 @@ It runs the rebuild's merge of versions on the returned logs alone, and turns ea
 A salvaged version has no public files, because a hide of them may be on a node that has not returned. A model-run check of real processes found that the first version said nothing of that, and listed no hides. Both were added.
 
 **What failed.** A first draft cleared a finished rebuild's takedown in `GetVideoState`. The delete during a rebuild reads that too, and so wrote no second marker; four tests of clock steps failed. Salvaged retained versions at first all got one order, and lost their sequence.
+
+A salvaged delete at first got the present time as its order. It then superseded a lost upload that had followed it, which was never listed again after `--apply --takedowns`. A model-run check of real processes found that.
+The delete now keeps its original order (`TestSalvagedDeleteKeepsALaterLostUploadListed`).

@@ -34,7 +34,7 @@ type catalogSalvageCommand struct {
 
 func (c *catalogSalvageCommand) Validate() error {
 	if c.All && (c.Takedowns || len(c.Names) > 0) {
-		return errors.New("got --all and another selection, expected only one")
+		return errors.New("got --all with --takedowns or arguments, expected only one selection")
 	} else if c.Apply && !c.All && !c.Takedowns && len(c.Names) == 0 {
 		return errors.New("--apply needs a selection: --all, --takedowns, or video IDs and versions")
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -28,7 +29,7 @@ const (
 	WritePurge       WriteKind = "purge"
 )
 
-// LostWrite is in the markers of retired nodes, but not in the catalog. The client may or may not have got its acknowledgement.
+// LostWrite is in the markers of retired nodes, but not in the catalog. The client may or may not have received its acknowledgement.
 type LostWrite struct {
 	Kind WriteKind
 	// Reference has the version that the write creates, changes or removes, or none for a hide.
@@ -44,6 +45,7 @@ type LostWrite struct {
 
 	record           *video.Record
 	previousPatterns []string
+	deletionOrder    uint64
 }
 
 // IsTakedown reports whether the write removes content.
@@ -150,7 +152,7 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		case merged.stored != nil && merged.isRemoved:
 			write.Kind, write.IsCurrent, order = WritePurge, merged.stored == current, cmp.Or(merged.removalOrder, evidence.deletionOrder, order)
 			if write.IsCurrent && (merged.mayBeDeleted || merged == newest || newest == nil) {
-				write.Kind = WriteDelete
+				write.Kind, write.deletionOrder = WriteDelete, max(evidence.deletionOrder, merged.order)
 			}
 		case merged.stored != nil && merged == newest && current != nil && merged.stored != current:
 			write.Kind = WriteRollback
@@ -223,11 +225,14 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, isUnchanged 
 	case WriteRestriction:
 		return s.restrictPatterns(ctx, write)
 	case WriteDelete:
-		return s.catalog.DeleteVideoIf(ctx, write.ID, isUnchanged)
+		return s.catalog.SalvageDelete(ctx, write.ID, isUnchanged, write.deletionOrder)
 	case WriteRollback:
 		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, catalog.RecoveredRetention)
 	case WritePurge:
 		_, err = s.catalog.PurgeRetainedVersions(ctx, write.ID, new(write.record.GetPublicVersion()), video.Precondition{})
+		if errors.Is(err, catalog.ErrVersionCurrent) {
+			return fmt.Errorf("%w: select the video's ID, so that the upload or rollback which replaced it is applied too, or delete the video", err)
+		}
 	case WriteUpload:
 		if write.FragmentCount < video.DataFragments {
 			return fmt.Errorf("version %s: %d fragments are available, expected at least %d", write.Version, write.FragmentCount, video.DataFragments)

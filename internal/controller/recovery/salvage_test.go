@@ -180,3 +180,26 @@ func TestSalvageHidesFilesAndPublishesNone(t *testing.T) {
 		}
 	})
 }
+
+func TestSalvagedDeleteKeepsALaterLostUploadListed(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		deleted := f.uploadVideo("pilot", 13, 0)
+		var later *video.Record
+		f.loseWrites(func() {
+			f.deleteVideo("pilot")
+			later = f.uploadVideo("pilot", 1, 0)
+		})
+		salvage, _ := f.listLostWrites()
+		_, err := salvage.ApplyWrites(f.Context(), "pilot", (*LostWrite).IsTakedown)
+		require.NoError(f, err)
+		f.recoverWithoutNodes(0, 0)
+		require.Equal(f, "absent", f.describeVideo("pilot"))
+		for _, recoverVersion := range []func(){f.salvageAll, func() { f.recoverWithoutNodes(0, 0) }} {
+			recoverVersion()
+			f.requireCurrent(later)
+			f.requireRevoked(deleted)
+		}
+	})
+}

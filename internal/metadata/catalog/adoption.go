@@ -103,8 +103,8 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeC
 			record.ExpiresAt = retainUntil
 			next.operations = append(next.operations, putRecord(&record))
 		} else {
-			if current.orderCreation(&record, c.Now()); current.record == nil {
-				record.FirstCreatedAt = time.Time{} // The version may have playback paths with an earlier time.
+			if current.orderCreation(&record, c.Now()); current.record == nil && (adopted.FirstCreatedAt.IsZero() || adopted.FirstCreatedAt.After(current.deletedAt)) {
+				record.FirstCreatedAt = adopted.FirstCreatedAt // The version may have playback paths with an earlier time.
 			}
 			record.OrderAfter(current.record, record.CreatedAt)
 			current.swap(next, &record, retainUntil)

@@ -61,8 +61,8 @@ func (l *Log) writeSizeFile(prefix syncedPrefix) error {
 	return errors.Join(err, file.Close())
 }
 
-// extend returns the prefix of file that ends at size, which is at least p.size.
-func (p syncedPrefix) extend(file io.ReaderAt, size int64) (syncedPrefix, error) {
+// extendToSize returns the prefix of file that ends at size, which is at least p.size.
+func (p syncedPrefix) extendToSize(file io.ReaderAt, size int64) (syncedPrefix, error) {
 	chunk := make([]byte, min(size-p.size, readBufferBytes))
 	for p.size < size {
 		count, err := file.ReadAt(chunk[:min(size-p.size, readBufferBytes)], p.size)
@@ -79,7 +79,7 @@ func (p syncedPrefix) isPrefixOf(file io.ReaderAt, size int64) (bool, error) {
 	if size < p.size {
 		return false, nil
 	}
-	actual, err := syncedPrefix{size: p.size - p.checkedBytes}.extend(file, p.size)
+	actual, err := syncedPrefix{size: p.size - p.checkedBytes}.extendToSize(file, p.size)
 	return actual == p, err
 }
 
@@ -101,7 +101,7 @@ func (l *Log) syncFile() error {
 		return nil
 	}
 	// The previous prefix remains valid, so this needs no fsync, and may fail.
-	if prefix, err = prefix.extend(file, size); err == nil {
+	if prefix, err = prefix.extendToSize(file, size); err == nil {
 		_ = l.writeSizeFile(prefix)
 	}
 	return nil
