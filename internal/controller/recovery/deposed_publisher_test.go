@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
 func TestDeposedPublisherRemovesNoLaterNodeFromTheRoster(t *testing.T) {
@@ -15,9 +18,9 @@ func TestDeposedPublisherRemovesNoLaterNodeFromTheRoster(t *testing.T) {
 		f.electController()
 		f.addNode("added")
 		f.publishMarkers()
-		require.Contains(f, f.nodes[1].ListRosterNames(), "added")
+		require.Contains(f, slices.Collect(maps.Values(markerlog.New(f.nodes[1].directory).ReadRoster().Names)), "added")
 		err := deposed.publish(f.Context(), deposed.Fleet.GetView())
-		require.Contains(f, f.nodes[1].ListRosterNames(), "added")
+		require.Contains(f, slices.Collect(maps.Values(markerlog.New(f.nodes[1].directory).ReadRoster().Names)), "added")
 		require.ErrorIs(f, err, catalog.ErrDeposed)
 	})
 }

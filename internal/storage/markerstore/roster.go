@@ -67,10 +67,3 @@ func (s *Store) readRoster() cluster.Roster {
 	}
 	return union
 }
-
-// ListRosterNames returns the names in the latest roster. It performs no I/O.
-func (s *Store) ListRosterNames() []string {
-	s.removals.mutex.Lock()
-	defer s.removals.mutex.Unlock()
-	return slices.Collect(maps.Values(s.removals.roster.Names))
-}

@@ -1,6 +1,8 @@
 package markerstore
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,15 +48,15 @@ func TestOutdatedRosterRemovesNoNameFromMemory(t *testing.T) {
 	}
 	writeRoster(2, map[video.NodeID]string{1: "a", 2: "b"})
 	writeRoster(1, map[video.NodeID]string{1: "a"})
-	require.ElementsMatch(t, []string{"a", "b"}, store.ListRosterNames())
+	require.ElementsMatch(t, []string{"a", "b"}, slices.Collect(maps.Values(store.removals.roster.Names)))
 
 	store = New(store.config) // After a restart, the request may precede the first read of the disks.
 	writeRoster(1, map[video.NodeID]string{1: "a"})
 	stored := store.logs[0].ReadRoster()
 	store.removals.initializeRoster(stored)
-	require.ElementsMatch(t, []string{"a", "b"}, store.ListRosterNames())
+	require.ElementsMatch(t, []string{"a", "b"}, slices.Collect(maps.Values(store.removals.roster.Names)))
 
 	writeRoster(2, map[video.NodeID]string{1: "a"})
 	store.removals.initializeRoster(stored)
-	require.Equal(t, []string{"a"}, store.ListRosterNames())
+	require.Equal(t, []string{"a"}, slices.Collect(maps.Values(store.removals.roster.Names)))
 }
