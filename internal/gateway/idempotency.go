@@ -162,7 +162,7 @@ func (g *gateway) serveOnce(writer http.ResponseWriter, request *http.Request, i
 	} else if attempt == nil {
 		return handler(writer, request)
 	}
-	if header.Get("If-Unmodified-Since") == header.Get(api.IdempotencyKeyHeader) { // The client's guard against v0.6.0, which refuses it.
+	if header.Get("If-Unmodified-Since") == header.Get(api.IdempotencyKeyHeader) { // A client of v0.7.0 sends it.
 		header.Del("If-Unmodified-Since")
 	}
 	attempt = attempt.DeriveAttempt(fmt.Sprintf("%s %s %q %q", request.Method, request.URL.RequestURI(), header["If-Match"], header["If-None-Match"]))

@@ -105,7 +105,7 @@ func GetAttempt(ctx context.Context) *Attempt {
 }
 
 // checkEarlierAttempts returns nil if every earlier attempt that took effect has a receipt. A receipt expires,
-// a recovery drops it, and v0.6.0 stores none. Then only a video that is unchanged since, in a complete catalog, proves that none did.
+// and a recovery drops it. Then only a video that is unchanged since, in a complete catalog, proves that none did.
 func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *Attempt) error {
 	if attempt == nil {
 		return nil

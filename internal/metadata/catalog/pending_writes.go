@@ -21,7 +21,7 @@ import (
 const (
 	// pendingPrefix + <id>!<random> holds a MarkerBatch.
 	pendingPrefix = "pending/"
-	// unspreadPrefix replaces pendingPrefix in the key of a published removal that has got ErrTooFewInRange.
+	// unspreadPrefix replaces pendingPrefix in the key of a published removal that has received ErrTooFewInRange.
 	unspreadPrefix = "unspread/"
 	// pendingSeparator precedes every character of an ID, so the keys are in the order of their IDs.
 	pendingSeparator          = "!"

@@ -165,7 +165,7 @@ func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) er
 	})
 }
 
-// purgeBatches appends the records that are certainly gone to purged. It must run within runConfirmed.
+// purgeBatches appends the records that are certainly removed to purged. It must run within runConfirmed.
 func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.Record, batches [][]*video.Record, needsNotices bool) ([]*video.Record, error) {
 	results := make([][]*video.Record, len(batches))
 	purges, purgeContext := errgroup.WithContext(ctx)
