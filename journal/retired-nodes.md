@@ -24,7 +24,7 @@ The set only grows within one incarnation. A plain union across incarnations is 
 the last rebuild decide, and override a backup (`TestBackupRetiresNoNodeThatALaterRebuildHasKept`). For the same reason the logs of retiring nodes are not added to the discarded logs, which never shrink.
 
 A retirement is written at any format level. v0.7.0 ignores the key and the roster's field, and its backups include the key, which is below `removed-node/`. An upgraded leader corrects a registration that v0.7.0 has made.
-A node that v0.7.0 removed or lost is retired when it returns to a complete catalog. If it returns during a rebuild, it counts as it did then, because that catalog cannot know whether it had returned before.
+A node that v0.7.0 removed or lost is retired when it returns to a complete catalog. If it returns during a rebuild, or a backup has kept its registration, it counts as it did then, because the catalog cannot know whether it had returned before. `salvage` still lists the writes of the nodes that the last rebuild has lost.
 
 ## Salvage
 

@@ -11,6 +11,8 @@ The pull writes no marker, which would prove an upload, and keeps the modificati
 
 **Test.** `TestAmbiguousVersionIsRepairedAndDrained`.
 
-**Cost.** One listing of all inventories and records for each change of the nodes, only while such files exist. Versions with fewer than 8 fragments, and the files of retired nodes, are not copied.
+**Cost.** One listing of all inventories and records for each change of the nodes, only while such files exist. The files of retired nodes are not copied.
 
 **What failed.** Blocking a drain until the operator decides was not built: every failed upload before a loss of the catalog would stop the drains of its 12 nodes, and lost nodes would still erode it.
+
+The first version skipped a version with fewer than 8 reachable fragments, so a drain during an outage of 5 other holders copied nothing. A model-run check of real processes found that (`drain_omits_ambiguous_version.py`).

@@ -102,9 +102,8 @@ func (r *AmbiguousRepairer) repairVersion(ctx context.Context, view *health.View
 	intact := slices.DeleteFunc(slices.Clone(version.wholeCopies), func(stored video.Copy) bool {
 		return slices.ContainsFunc(view.Get(stored.Node).Status.Damaged, func(damaged control.StoredCopy) bool { return damaged.Key == stored.Key(version.Version) })
 	})
-	if countFragments(intact) < video.DataFragments {
-		return nil // It cannot be adopted.
-	}
+	// A fragment on a draining node is copied in any case, because the nodes of the others may return.
+	isDecodable := countFragments(intact) >= video.DataFragments
 	kept := chooseHomes(nil, slices.DeleteFunc(slices.Clone(intact), func(stored video.Copy) bool { return view.Get(stored.Node).IsLeaving() }))
 	request := &control.PullRequest{Fence: r.Fleet.GetFence(), Placement: *version.newPlacement(intact), UnrecordedSince: version.ModifiedAt}
 	for _, source := range intact {
@@ -113,7 +112,7 @@ func (r *AmbiguousRepairer) repairVersion(ctx context.Context, view *health.View
 	for fragment, home := range kept {
 		isDraining := slices.ContainsFunc(intact, func(stored video.Copy) bool { return stored.Fragment == home.Fragment })
 		target := selectTarget(view, &kept, version)
-		if home.Node != 0 || !isDraining && (!isRepairDue || target == 0) {
+		if home.Node != 0 || !isDraining && (!isRepairDue || !isDecodable || target == 0) {
 			continue
 		} else if target == 0 {
 			return errors.Join(err, fmt.Errorf("no storage node can take fragment %d of version %s of video %q", fragment, version.Version, version.ID))
@@ -121,6 +120,10 @@ func (r *AmbiguousRepairer) repairVersion(ctx context.Context, view *health.View
 		request.Target = video.Copy{Node: target, Fragment: home.Fragment, ID: video.NewCopyID()}
 		_, pullErr := health.Call(ctx, r.Fleet, target, health.GetTransferTimeout(int(version.FragmentBytes/minObjectBytes)), control.PullCopy, request)
 		err, kept[fragment] = cmp.Or(err, pullErr), request.Target
+	}
+	if !isDecodable && isRepairDue && err != nil { // A damaged file of a version that cannot be adopted must not block a drain.
+		loop.LogFailure(ctx, r.Logger, "copying an ambiguous version with too few fragments", err)
+		return nil
 	}
 	return err
 }
