@@ -60,6 +60,7 @@ Deleting the pending keys of concurrent writes in one transaction could recover 
 
 - A first upload whose homes miss their quorum sends its markers to the witnesses too. Its old code repeated the video's state, which publishes pending writes, and would have recursed.
 - The expiry first waited for nodes with free space, so a full cluster would never have expired a version. Both were found by reading.
+- A gateway that had seen a removal as pending answered 503 until its next poll, even after the publication. A metadata partition showed that in a recorded history, and the model had been given an excuse for it. The request now looks the version up.
 - A failed repetition published twice, which doubled its timeout.
 - The first version that landed had two holes, both found by reading. The search by name read its pages past the check, which is now in the function that reads any page.
   An empty catalog has the history of one that was never lost and no pending keys, so a paused gateway could have acknowledged a write without markers.

@@ -180,10 +180,8 @@ func (c client) checkStream(index int) {
 		return
 	}
 	isRemoved, err := c.isVersionRemoved(uploaded.Reference())
-	// A gateway needs a poll to notice the end of a recovery, or that a removal is no longer pending.
-	mayBePending := errors.Is(err, catalog.ErrTooFewMarkers) && !c.model.isRequired(uploaded.Version) &&
-		slices.ContainsFunc(c.fleet.nodes, func(node *storageNode) bool { return time.Since(node.startedAt) <= 2*takedownPollInterval })
-	if mayBePending || err != nil && time.Since(c.availableAt) < takedownDelay || !c.isAnswer(err) {
+	// A gateway needs a poll to notice the end of a recovery.
+	if err != nil && time.Since(c.availableAt) < takedownDelay || !c.isAnswer(err) {
 		return
 	}
 	if isRemoved && !c.wasRefused[uploaded.Version] {

@@ -24,7 +24,7 @@ func (c client) isVersionRemoved(reference video.Reference) (bool, error) {
 		return false, nil
 	}
 	lookupStartedAt, err := time.Now(), c.takedowns.CheckRemovals(reference)
-	if err == nil {
+	if !errors.Is(err, catalog.ErrNotFound) {
 		_, err = c.catalog.GetVersion(c.ctx, reference)
 	}
 	if err == nil {

@@ -203,7 +203,8 @@ func (t *Table) readVersion(ctx context.Context, placement *video.Placement, pri
 }
 
 func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
-	if err := t.Takedowns.CheckRemovals(reference); err != nil {
+	// A removal that was pending at the last poll may have been published since.
+	if err := t.Takedowns.CheckRemovals(reference); errors.Is(err, catalog.ErrNotFound) {
 		return nil, err
 	}
 	t.CatalogLookups.Inc()
