@@ -65,7 +65,9 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	}
 	version := s.Versions.FindOpen(claims.Version)
 	if version == nil { // The owner may have missed a removal that has closed the version here.
-		if err := s.Versions.Takedowns.CheckMarkers(claims.Reference, takedown.UnknownCommitOrder); err != nil {
+		if err := s.Versions.Takedowns.CheckMarkers(claims.Reference, takedown.UnknownCommitOrder); errors.Is(err, catalog.ErrTooFewMarkers) {
+			return true, nil // A lookup decides about a pending removal.
+		} else if err != nil {
 			return false, err
 		}
 	} else if s.isCachedForCrowd(version, resourcePath) {
