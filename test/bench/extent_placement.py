@@ -50,13 +50,13 @@ def allocate_file(directory: pathlib.Path, byte_count: int) -> pathlib.Path:
     return path
 
 
-def fill_share(share: float, create: Callable[[int], pathlib.Path]) -> list[pathlib.Path]:
+def fill_share(share: float, create_file: Callable[[int], pathlib.Path]) -> list[pathlib.Path]:
     """Creates files of 16 to 512 MiB until they take share of the disk, or it is full."""
     paths, remaining_bytes = [], share * DISK_BYTES
     try:
         while remaining_bytes > 0:
             byte_count = random.randint(16, 512) * MIB
-            paths.append(create(byte_count))
+            paths.append(create_file(byte_count))
             remaining_bytes -= byte_count
     except OSError as error:
         if error.errno != errno.ENOSPC:
@@ -99,12 +99,12 @@ def place_by_release(root: pathlib.Path) -> list[pathlib.Path]:
     placeholders = reserve_outer_space(root)
     store_fragments(root)
 
-    def create(byte_count: int) -> pathlib.Path:
+    def create_file(byte_count: int) -> pathlib.Path:
         if placeholders and random.random() < byte_count / PLACEHOLDER_BYTES:
             placeholders.pop().unlink()
             subprocess.run(["sync", "--file-system", root], check=True)
         return allocate_file(root / "copies", byte_count)
-    return fill_share(REPLICA_SHARE, create)
+    return fill_share(REPLICA_SHARE, create_file)
 
 
 def place_in_placeholders(root: pathlib.Path, is_filled_first: bool = False) -> list[pathlib.Path]:
@@ -130,7 +130,7 @@ def place_by_moving_extents(root: pathlib.Path) -> list[pathlib.Path]:
     placeholders = reserve_outer_space(root)
     store_fragments(root)
 
-    def create(byte_count: int) -> pathlib.Path:
+    def create_file(byte_count: int) -> pathlib.Path:
         byte_count = min(byte_count, 32 * MIB)  # The ioctl visits every page.
         path, offset = allocate_file(root / "copies", byte_count), placeholders[-1].stat().st_size - byte_count
         if offset < 0:
@@ -140,7 +140,7 @@ def place_by_moving_extents(root: pathlib.Path) -> list[pathlib.Path]:
             fcntl.ioctl(replica, EXT4_IOC_MOVE_EXT, bytearray(struct.pack("IIQQQQ", 0, donor.fileno(), 0, offset // 4096, byte_count // 4096, 0)))
             donor.truncate(offset)
         return path
-    return fill_share(0.01, create)
+    return fill_share(0.01, create_file)
 
 
 def describe_files(paths: list[pathlib.Path]) -> str:

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/storage/rangecache"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
@@ -69,7 +70,6 @@ func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 	if !isLimitedBySpace(s) {
 		config.ExtraFlags[cluster.RoleController] = []string{fmt.Sprint(budgetFlag, fraction)}
 	}
-	// An --executable before v0.6.0 lacks this flag.
 	if reserve := s.Cluster.AdmissionReserve; reserve != planner.DefaultConfig.AdmissionReserve {
 		config.ExtraFlags[cluster.RoleController] = append(config.ExtraFlags[cluster.RoleController], fmt.Sprint("--admission-reserve=", reserve))
 	}
@@ -185,10 +185,11 @@ func (t *trial) auditReplicas(ctx context.Context) error {
 		return err
 	}
 	t.observe(func(observed *report.Cluster) { observed.Replicas = measured })
-	if fill := t.scenario.Cluster.Fill; fill*(1+measured.LibraryFraction) > 1 {
+	// The set-up does not correct the free space, so the tolerance applies to the whole disk.
+	if fill := t.scenario.Cluster.Fill; fill*(1+measured.LibraryFraction)*(1+replica.SpareFraction) > tolerance {
 		return fmt.Errorf("they take %.4f of the library's stored bytes, which does not fit on disks with cluster.fill %v", measured.LibraryFraction, fill)
 	}
-	if budget := t.scenario.Cluster.ExtraCopyFraction; hasConvertedBudgets(t.scenario) && measured.LibraryFraction > tolerance*budget {
+	if budget := t.scenario.Cluster.ExtraCopyFraction; hasConvertedBudgets(t.scenario) && !isLimitedBySpace(t.scenario) && measured.LibraryFraction > tolerance*budget {
 		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", measured.LibraryFraction, budget)
 	}
 	if budget := float64(t.scenario.Cluster.FlashBytes); hasConvertedBudgets(t.scenario) && measured.LibraryFlashBytes > flashTolerance*budget {

@@ -76,8 +76,8 @@ func newLoopDisks(s *scenario.Scenario, directory string) *loopDisks {
 	return disks
 }
 
-// mount implements localcluster.Config.PrepareProcess. It reuses the image of an earlier trial.
-func (d *loopDisks) mount(ctx context.Context, process *localcluster.Process) error {
+// mountDisk implements localcluster.Config.PrepareProcess. It reuses the image of an earlier trial.
+func (d *loopDisks) mountDisk(ctx context.Context, process *localcluster.Process) error {
 	spaceBytes, mountPoint := d.spaceBytes[process.Name], process.DataDirectory
 	if spaceBytes == 0 || slices.Contains(d.mountPoints, mountPoint) {
 		return nil

@@ -94,7 +94,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	applyBudgets(s, &config)
 	if s.Cluster.Fill > 0 {
 		disks := newLoopDisks(s, filepath.Join(directory, "disks"))
-		config.PrepareProcess = func(process *localcluster.Process) error { return disks.mount(ctx, process) }
+		config.PrepareProcess = func(process *localcluster.Process) error { return disks.mountDisk(ctx, process) }
 		defer disks.unmountAll(logger)
 	}
 	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))

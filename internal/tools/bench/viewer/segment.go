@@ -97,7 +97,7 @@ func (v *viewer) fetchFile(ctx context.Context, track *track, index int, bufferE
 			return err
 		}
 		if v.Scenario.SharedCache.Authorize {
-			if _, err := v.get(ctx, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, 0, new(bytes.Buffer)); err != nil {
+			if _, err := v.fetchPath(ctx, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, 0, new(bytes.Buffer)); err != nil {
 				return err
 			}
 		}
@@ -139,7 +139,7 @@ func (v *viewer) fetchAndVerify(ctx context.Context, gateway, path string, key s
 	if v.adaptation != nil {
 		bodyTimeout = adaptiveBodyTimeout
 	}
-	head, err := v.get(ctx, gateway, path, nil, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
+	head, err := v.fetchPath(ctx, gateway, path, nil, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
 	if err != nil {
 		return head, err
 	}
