@@ -61,3 +61,17 @@ At first, 100,000 files took 35 s and 100 packages 13 s of CPU, mostly to open a
 - A saved plan stored a title that a later import had stored, and an operator deleted, under another ID. Applying now repeats the search for owners, without the guesses by name, and only to omit.
 - Names refused old, complete titles for good, such as `news/20-00.ts` and `intro/720p/index.m3u8`. Those names now count for 24 hours.
 - An MPD of another title was served beside the playlist, and a longer title one level deeper was no candidate.
+
+## Against v0.7.0
+
+The two commands alternated against a generated bucket and 12 local storage nodes, three runs each, on 6 cores shared with other tests. Wall times vary with that load; CPU times are steadier.
+
+| Run | v0.7.0 | With plans |
+| --- | --- | --- |
+| Import of 2,000 files of 4.5 kB | 45-58 s, 9.9-10.8 s of CPU, 47 MB | 42-65 s, 9.2-10.5 s of CPU, 49 MB |
+| The same again | 2.7-3.8 s | 1.6-4.0 s |
+| Dry run of 1,000 packages with 1 million keys | 59-65 s, 94-96 s of CPU, 121 MB | 26-49 s, 40-48 s of CPU, 133 MB |
+| `import plan` of those, and of 1 million files (one run each) | | 22 s and 131 MB; 124 s and 94 MB |
+
+The worst gap was a dry run of new files: 51 s of CPU against 35 s for 30,000, because applying repeated the search for owners. It now does so only for a saved plan, which gave 8.3 s against 11.3 s for 10,000 (one run each).
+A plain import therefore misses a takedown under another ID only if a saved plan of the same source stores that ID while the import runs.
