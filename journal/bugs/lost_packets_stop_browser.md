@@ -38,4 +38,5 @@ Chromium needs the dependent pictures dropped, but ffmpeg and other players that
 Of 41 joins of recordings that were cut at random packets, 12 played before and 40 with the first rule; 32 of another 33 play with the last.
 
 That check also found two undamaged files that lost pictures: concatenated segments of a variable frame rate, cut within GOPs, whose irregular step at a restarted counter was taken for a loss, and a stream with a duplicate packet, which the standard allows.
-A restarted counter now needs a jump of the timestamps to count, a duplicate is skipped, and no picture is dropped without a warning. Counters that are wrong in a few places still cannot be told from losses: 20 such gaps cost 14 of 600 pictures and distorted 163.
+A restarted counter now needs a jump of the timestamps to count, a duplicate is skipped, and no picture is dropped without a warning. A counter that wraps early still cost 14 of 600 pictures and distorted 163, so three or more gaps that all end at one value now get no repair (`TestCounterThatWrapsEarlyRemovesNoPicture`).
+One or two wrong counters, or a few random ones, cannot be told from losses without decoding. They violate the standard, and get the repair and its warning.

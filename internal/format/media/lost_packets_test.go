@@ -122,3 +122,13 @@ func TestRepairFreezesThePictureOnlyBriefly(t *testing.T) {
 	}
 	require.Len(t, storePackets(t, frequent).demuxRendition(t, 0).Samples, 24-6)
 }
+
+func TestCounterThatWrapsEarlyRemovesNoPicture(t *testing.T) {
+	packets := listPicturePackets()
+	for index, packet := range packets {
+		packet[3] = packet[3]&0xf0 | byte(index%14)
+	}
+	require.Equal(t, manifest.FormatMPEGTS, storePackets(t, packets).Format)
+	remuxed := storePackets(t, [][]byte{buildStreamWithParameterSetsOnce(slices.Concat(packets...))})
+	require.Len(t, remuxed.demuxRendition(t, 0).Samples, 24)
+}

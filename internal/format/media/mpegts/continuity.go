@@ -3,6 +3,7 @@ package mpegts
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -19,6 +20,22 @@ type continuityState struct {
 	lacksReference bool
 	// duplicateOffsets are those of the packets that repeat the previous one, in order.
 	duplicateOffsets []int64
+	// hasDamage is set in Scan if a gap has damaged a frame.
+	hasDamage bool
+	// truncationCount is the number of gaps within frames, and truncationCounters has a bit for each counter after one.
+	truncationCount    int
+	truncationCounters uint16
+}
+
+// hasWrongCounters reports whether several gaps all end at the same counter, as when a multiplexer resets or wraps it
+// early. Three losses do so with a probability of 1 in 256.
+func (c *continuityState) hasWrongCounters() bool {
+	const minGapCount = 3
+	return c.truncationCount >= minGapCount && bits.OnesCount16(c.truncationCounters) == 1
+}
+
+func (s *stream) hasDamagedFrames() bool {
+	return s.continuity.hasDamage && !s.continuity.hasWrongCounters()
 }
 
 // counterGap describes the continuity counter of a packet.
@@ -71,6 +88,10 @@ func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp
 		isComplete := gap.isAfterEnd || gap.isRestart && (gap.isJoin || current.hasRegularStep)
 		isTruncated = !hasTimestamp || !isComplete
 	}
+	state := &current.continuity
+	if isTruncated {
+		state.truncationCount, state.truncationCounters = state.truncationCount+1, state.truncationCounters|1<<state.counter
+	}
 	// At a variable frame rate, a segment that restarts its counter may begin with any step.
 	lacksReference := current == s.video && !current.hasRegularStep && (!gap.isRestart || current.hasJumped)
 	if isTruncated || !gap.isJoin {
@@ -81,10 +102,10 @@ func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp
 	switch {
 	case !isTruncated && !lacksReference:
 	case current.collector == nil:
-		s.hasDamagedFrames, current.continuity.lacksReference = s.hasDamagedFrames || isTruncated, lacksReference
+		state.hasDamage, state.lacksReference = state.hasDamage || isTruncated, lacksReference
 	case current == s.video:
 		current.collector.damage.addLoss(current.collector.payloadBytes, isTruncated, hasTimestamp && lacksReference)
-	default:
+	case !state.hasWrongCounters():
 		current.frames.discardFrame()
 	}
 }

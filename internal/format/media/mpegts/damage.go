@@ -50,6 +50,8 @@ func (c *sampleCollector) removeUndecodablePictures() (isRepaired bool) {
 	t := c.stream.Track
 	if len(c.damage.isIncomplete) == 0 {
 		return true
+	} else if c.stream.continuity.hasWrongCounters() {
+		return false
 	}
 	isDropped := c.damage.findUndecodable(t.Samples)
 	// After a recovery point of H.264, pictures still name those of the previous GOP, and Chromium fails if they are missing.

@@ -97,8 +97,8 @@ type scanner struct {
 	// isIrregular is set once players cannot play the segments as they are. See ErrIrregular.
 	isIrregular    bool
 	hasStaleConfig bool
-	// These are the reasons for Index.NeedsRepair.
-	hasLateStream, hasDamagedFrames, hasPictureGap bool
+	// These and damaged frames are the reasons for Index.NeedsRepair.
+	hasLateStream, hasDuplicates, hasPictureGap bool
 	// lookaheadEnd is the offset at which the last search for audio after a possible join ended.
 	lookaheadEnd int64
 	// associationOffset is that of the last PAT packet.
@@ -158,7 +158,8 @@ func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segmen
 		return nil, ErrIrregular
 	}
 	// A remux declares one audio format, so it is no remedy if that changes.
-	s.NeedsRepair = s.hasLateStream || (s.hasDamagedFrames || s.hasPictureGap) && (s.audio == nil || !s.audio.frames.hasFormatChange)
+	hasDamage := s.hasDuplicates || s.hasPictureGap || slices.ContainsFunc(s.streams, (*stream).hasDamagedFrames)
+	s.NeedsRepair = s.hasLateStream || hasDamage && (s.audio == nil || !s.audio.frames.hasFormatChange)
 	s.describeStreams()
 	return &s.Index, addSegments(len(s.boundaries) - 1)
 }
@@ -196,7 +197,7 @@ func (s *scanner) readPacket(p *packet) error {
 		s.isCutInGOP = true
 		s.addBoundary(here)
 	}
-	s.hasDamagedFrames = s.hasDamagedFrames || gap.isDuplicate // Browsers would decode its payload twice.
+	s.hasDuplicates = s.hasDuplicates || gap.isDuplicate // Browsers would decode its payload twice.
 	if index < 0 || len(p.payload) == 0 || gap.isDuplicate {
 		return nil
 	}
@@ -228,8 +229,8 @@ func (s *scanner) readPacket(p *packet) error {
 	if isSplitByCollector := current == s.video && current.collector != nil; !current.isClassified && !isSplitByCollector {
 		picture = current.classify(payload)
 	}
-	if current.continuity.lacksReference && picture != pictureUnknown {
-		s.hasDamagedFrames, current.continuity.lacksReference = s.hasDamagedFrames || picture != pictureKeyframe, false
+	if state := &current.continuity; state.lacksReference && picture != pictureUnknown {
+		state.hasDamage, state.lacksReference = state.hasDamage || picture != pictureKeyframe, false
 	}
 	if current == s.leading && picture >= pictureOpenKeyframe {
 		current.Signals.HasOpenGOP = current.Signals.HasOpenGOP || picture == pictureOpenKeyframe
