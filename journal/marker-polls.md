@@ -21,7 +21,26 @@ The protocol is unchanged, so it works with nodes of v0.7.0.
 ## Result
 
 `TMPDIR=/dev/shm go run ./test/scale --executable BINARY --storage-nodes 450 --gateways 25 --phase 15s`, with 400 viewers.
-**One comparable run each**, on 6 cores that other tests also used (machine load 110 to 190), so only the large differences mean anything.
+
+### On 9 cores
+
+The binaries alternated. Each run was stopped after its fourth phase with viewers, and the third of the new binary just after its start, for lack of time.
+
+| | Before, three runs | After, two runs |
+| --- | --- | --- |
+| Ready after | 44, 43, 30 s | 34, 35 s; 37 s in the third |
+| Descriptors of an idle gateway | 977, 983, 971 | 567, 566 |
+| Memory of an idle gateway | 51, 54, 49 MB | 32, 32 MB |
+| Failed starts when the load begins | 154, 0, 0 | 0, 0 |
+| Failed segments, in any phase | 0, 0, 0 | 0, 0 |
+| Segments over 2 s while metadata is paused | 0, 0, 0 | 40 of 1,124; 67 of 1,123 |
+| Failed starts after metadata resumes | 18, 13, 5 | 5, 4 |
+
+With this much CPU time neither collapses. The new poller delays segments at the start of the outage, and the old one does not.
+
+### On 6 busy cores
+
+**One comparable run each**, on cores that other tests also used (machine load 110 to 190), so only the large differences mean anything.
 
 | | Before | After |
 | --- | --- | --- |
@@ -38,7 +57,8 @@ Two earlier runs are not comparable. The old binary was stopped after 150 s with
 
 ## What remains
 
-- **The first poll still needs cold handshakes,** and under a shortage of CPU time it costs segments. The new binary did worse when the load began, in both of its runs. The old one had opened those connections during its start; that is the likely cause, and was not isolated.
+- **The first poll still needs cold handshakes.** It delayed 4 to 6% of the outage's segments on 9 cores. On 6 busy cores it came when the load began, and segments failed in both runs.
+  The old binary had opened those connections during its start, and they had not been idle for the minute that closes them. That is the likely cause of the difference, and was not isolated.
 - A busy gateway has videos in nearly every range, so its calls still grow with gateways × nodes: by calculation 90,000 a second at 1,800 nodes and 100 gateways.
 - A video that nobody has requested on a gateway for a minute waits for its range's first poll, for at most 1 s, and then gets 503.
 
