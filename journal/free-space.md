@@ -41,6 +41,9 @@ A model-run test of real processes on loop devices found three faults in the fir
 - A replica could take a disk's headroom, because the controller saw only the node's sum. With three disks it was evicted and copied again without end. Both sides now decide for each disk.
 - The last replicas of the budget fitted on no node, and `converged` stayed false in 5 of 12 fills. A pass now ignores them.
 
+`AllFeatures` with seed 10901 then found a replica that was deleted too early. By inference, a node with a full disk had evicted one that the controller had just retired, within its grace period;
+`TestEvictionForHeadroomKeepsAReplicaInItsGracePeriod` shows that case. A node now shortens a grace period only for a write that waits.
+
 Wrong guess in a test: that a fixed fill shows whether replicas caused a refusal. The disks were simply full. It now uploads until the first refusal, and requires that too few nodes have replicas left.
 
 ## Not done

@@ -20,7 +20,7 @@ const (
 )
 
 // retireReplicas implements fragmentstore.Config.RetireReplicas. It needs no controller.
-func (s *server) retireReplicas(ctx context.Context, keys []video.CopyKey) (retired []video.CopyKey, err error) {
+func (s *server) retireReplicas(ctx context.Context, keys []video.CopyKey, isUrgent bool) (retired []video.CopyKey, err error) {
 	client, err := catalog.Open(s.Credentials)
 	if err != nil {
 		return nil, err
@@ -37,7 +37,7 @@ func (s *server) retireReplicas(ctx context.Context, keys []video.CopyKey) (reti
 				return nil // It has been deleted, or is reported as damaged.
 			}
 			reference := video.Reference{ID: description.VideoID, Version: key.Version}
-			err = client.RetireReplica(ctx, reference, video.Copy{Node: s.store.GetNodeID(), Fragment: key.Fragment, ID: key.ID})
+			err = client.RetireReplica(ctx, reference, video.Copy{Node: s.store.GetNodeID(), Fragment: key.Fragment, ID: key.ID}, isUrgent)
 			if errors.Is(err, catalog.ErrEditConflict) {
 				return nil
 			} else if err == nil {

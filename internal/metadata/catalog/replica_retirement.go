@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -11,8 +12,9 @@ import (
 )
 
 // RetireReplica removes a read replica from its record, for the node that stores it. After nil no record
-// will reference the file again. It returns ErrEditConflict while the replica's creation may still commit.
-func (c *Catalog) RetireReplica(ctx context.Context, reference video.Reference, replica video.Copy) error {
+// will reference the file again. It returns ErrEditConflict while the replica's creation may still commit,
+// and unless isUrgent also if no record references it, because its grace period may not have ended.
+func (c *Catalog) RetireReplica(ctx context.Context, reference video.Reference, replica video.Copy, isUrgent bool) error {
 	if !replica.IsReplica() {
 		return fmt.Errorf("%w: copy %+v is no read replica", ErrEditConflict, replica)
 	}
@@ -25,10 +27,13 @@ func (c *Catalog) RetireReplica(ctx context.Context, reference video.Reference, 
 			return nil, fmt.Errorf("%w: replica %s has an open intent", ErrEditConflict, replica.Key(reference.Version))
 		}
 		stored, err := shard.readVersion(ctx, reference)
-		if errors.Is(err, ErrNotFound) { // A rebuild or a salvage recovers a record without its replicas.
-			return nil, nil
-		} else if err != nil {
+		if err != nil && !errors.Is(err, ErrNotFound) { // A rebuild or a salvage recovers a record without its replicas.
 			return nil, err
+		}
+		if isReferenced := err == nil && slices.ContainsFunc(stored.Extras, replica.IsSameFile); !isReferenced && isUrgent {
+			return nil, nil
+		} else if !isReferenced {
+			return nil, fmt.Errorf("%w: no record references replica %s", ErrEditConflict, replica.Key(reference.Version))
 		}
 		editor := &placementEditor{storedVersion: stored}
 		if err := editor.apply(Edit{Kind: RemoveExtra, Copy: replica}); err != nil {

@@ -25,7 +25,7 @@ var errNoReplicaLeft = errors.New("no read replica can be evicted")
 // EvictReplicas deletes read replicas until the disk has its headroom. Call it periodically.
 func (s *Store) EvictReplicas(ctx context.Context, diskIndex int) error {
 	disk := s.disks[diskIndex]
-	if err := disk.evictReplicas(ctx, disk.getHeadroomBytes()); !errors.Is(err, errNoReplicaLeft) {
+	if err := disk.evictReplicas(ctx, max(1, disk.getHeadroomBytes())); !errors.Is(err, errNoReplicaLeft) {
 		return err
 	}
 	return nil
@@ -76,7 +76,11 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	if len(keys) == 0 {
 		return errNoReplicaLeft
 	}
-	retired, err := d.store.config.RetireReplicas(ctx, keys)
+	isUrgent := freeBytes == 0 // Only a write asks for no headroom.
+	retired, err := d.store.config.RetireReplicas(ctx, keys, isUrgent)
+	if len(retired) == 0 && err == nil && !isUrgent {
+		return errNoReplicaLeft // The next period draws others.
+	}
 	for _, key := range keys {
 		attempted[key] = true // A retired one stays in the index only if its deletion fails.
 	}

@@ -53,8 +53,8 @@ type Config struct {
 	MaxOpenFiles int // cached for reads
 	Logger       *slog.Logger
 	// RetireReplicas returns those of keys that no record will reference again, also with an error. The
-	// store then deletes them, to make room for other copies. With nil, it evicts nothing.
-	RetireReplicas func(ctx context.Context, keys []video.CopyKey) (retired []video.CopyKey, err error)
+	// store then deletes them, to make room for other copies. isUrgent means that a write waits. With nil, it evicts nothing.
+	RetireReplicas func(ctx context.Context, keys []video.CopyKey, isUrgent bool) (retired []video.CopyKey, err error)
 	// ScheduleMetadataRead paces listings and KeepFilesOpen. nil runs them without pauses.
 	ScheduleMetadataRead MetadataScheduler
 }
