@@ -68,3 +68,16 @@ Deleting the pending keys of concurrent writes in one transaction could recover 
 - The expiry then counted running nodes. The model showed that new nodes do not count until a roster lists them, and real processes that nodes with read-only disks do not. Only a write tells.
   Markers before the expiry's commit would close the remaining milliseconds, but would delete the version of a racing rollback, or end its streams.
 - Without checkpoints, a write that changed nothing repeated the patterns of all versions and 90 days of removals. It now omits long patterns of retained versions, and removals older than a day.
+
+## Model runs
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| `60d7c6af` | 0 to 999 | Seed 682 applied a late marker, because two catalogs had drawn one incarnation. A reservation now prevents that. |
+| `bb7d969f` | About 560 from 1000 | Passed, and was stopped. |
+| `1c4ae297` | 2000 to 2899, 3000 to 3099 | Seed 2774: the model interrupted a reader's publication instead of a write, which is corrected. Seed 2623 still fails, see below. |
+
+Two batches of 100 (from 2800 and 2900) reached a limit of 100 s on a shared machine. The first then passed in 21 s, and the second was not repeated. Load is likely, but a hang was not ruled out.
+
+In seed 2623, 29 nodes of the video's range lacked a removal's marker, and a change of public files got 503. By reading, such a write waits for the range like a
+takedown, as it did in v0.7.0, where it repeated the markers of removals. It is a refusal and no wrong answer. The model has no excuse for it.

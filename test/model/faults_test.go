@@ -127,7 +127,7 @@ func (s *simulation) skewClock(current step) {
 func (s *simulation) failNextWrite(isFatal bool) {
 	s.store.LosesNextResponse.Store(new(func(ctx context.Context) bool {
 		cancel, isOfClient := ctx.Value(clientKey{}).(context.CancelFunc)
-		if isOfClient && isFatal {
+		if isOfClient = isOfClient && s.isWriting; isOfClient && isFatal { // A read may commit a publication.
 			cancel()
 		}
 		return isOfClient
