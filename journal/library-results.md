@@ -177,3 +177,24 @@ These used seed 1, on which the code was tuned, on a busy machine. The first thr
 | The same with a budget of 15% | 146 | 142.9 | 0.93 | The same |
 
 The fault trials near `04c8cf5` are in [rolling-restart](rolling-restart.md#result). On that build, `library-overload` admitted 140 viewers for each disk during its pause, and none stalled.
+
+## Comparisons with v0.5.0 and v0.6.0
+
+### Hard disks
+
+These scenarios have 48 disks, two gateways, no view counts and no cost for opening a file. The two builds ran at the same time on 32 cores, with seeds 8101 and 8102 and one load each. v0.5.0 paced its responses, which harmed real players.
+
+| Scenario | `e68524d` | p99 start, s | v0.5.0 (`a4af35a`) | p99 start, s |
+| --- | --- | --- | --- | --- |
+| `hard-disk`: single files | 144+, 144+ | 0.42 | 148+, 146+ | 0.23-0.25 |
+| `hard-disk-ladder` | 107+, 106+ | 0.36-0.37 | 86+, 85+ | 0.28 |
+
+### The reserve
+
+With the default reserve, `7f4c0bc` passed with 117+, 120+ and 118 playing viewers for each disk on seeds 8101 to 8103; the last refused 38 of 1,229 starts at 120. `vodstore plan` predicts 108.
+v0.6.0, which has no reserve, passed with 142+, 143 and 145+. The two ran alternately, four loads at a time on an otherwise idle machine. Without a reserve, `c9cde9c` passed with 137+ on seed 8101.
+
+### CPU
+
+Alternating three times with v0.5.0 (`go run ./test/peers vodstore --duration 2s --pause 0 --executable …`), `3b1c659` took 2.29 to 2.88 CPU s/GB against 1.94 to 2.86.
+Its 16 KiB cache hits took 0.087 to 0.104 ms against 0.065 to 0.087.
