@@ -11,6 +11,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [library-benchmark](library-benchmark.md): Standing in for 40 million ladders with 3,600.
 - [cold-opens](cold-opens.md): Preloading inodes, listing through the disk queue, and the scrub's cursor.
 - [seek-order](seek-order.md): Ordering reads by position within their deadlines.
+- [zoned-disks](zoned-disks.md): Zones on the emulated disk, and placing files on ext4 and XFS.
 - [disk-queue](disk-queue.md): Exact injected rates, class shares and the page cache.
 - [flash-placement](flash-placement.md): What a storage node keeps on flash and in memory.
 - [replica-reads](replica-reads.md): The replica file, and the choice between a replica and 8 fragments.
@@ -102,6 +103,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [deny-list](deny-list.md): Hides that belong to the video.
 - [purge-timers](purge-timers.md): Starting purge timers at an observation.
 - [registry-lease](registry-lease.md): How long a gateway trusts its list of nodes.
+- [marker-polls](marker-polls.md): Polling storage nodes without a storm, and 1,800 nodes on one machine.
 - [declared-input](declared-input.md): Refusing input that an operation does not declare.
 - [insecure-defaults](insecure-defaults.md): Open metrics, unlimited file links and the scopes of tokens.
 - [unreferenced-files](unreferenced-files.md): Hiding a package's private files.
@@ -132,6 +134,9 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
 - [hard-disk-results](hard-disk-results.md): What the runs on emulated disks, capped disks and 1,800 servers found.
 - [library-results](library-results.md): Every trial behind the capacities of the library scenarios.
+- [capacity-baselines](capacity-baselines.md): Capacity with the default settings, and what limits it.
+- [adaptive-players](adaptive-players.md): Players that choose their rung, calibrated against real ones.
+- [byte-path-baseline](byte-path-baseline.md): Replicas and fragments at their real size, against an nginx proxy.
 - [library-on-machines](library-on-machines.md): Ladders with read replicas on capped disks and on 1,800 servers.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
 - [scale](scale.md): Running 1,800 servers.

@@ -69,3 +69,17 @@ Two earlier runs are not comparable. The old binary was stopped after 150 s with
 | Asking on the read connections | It removes the handshakes, and is the next step. It changes the fragment protocol, and needs this path for nodes of v0.7.0. |
 | Gateways share their answers | It is the only option that removes the product, but a partition between gateways needs its own argument. |
 | Calling only 36 to 40 nodes of a range | Ranges overlap, so a busy gateway saves under a third, and each dead node costs a timeout. |
+
+## At 1,800 nodes
+
+`TMPDIR=/dev/shm go run ./test/scale --executable BINARY --phase 15s` at `c8a83bd2`, once, on 26 cores: 1,800 storage nodes, 100 gateways, 16 shards and 400 viewers. All were ready after 68 s. v0.7.0 was not run.
+
+| Mean of one process, idle | Cores | Anonymous MB | Descriptors | Writes/s |
+| --- | --- | --- | --- | --- |
+| Controller (the leader and a standby) | 0.35 | 200 | 1,620 | 365 |
+| Gateway | 0.027 | 61 | 1,926 | 50 |
+| Metadata member | 0.88 | 402 | 2,101 | 6,285 |
+| Storage node | 0.0024 | 15 | 117 | 0 |
+
+No segment failed in any phase, including restarts of both controllers and of 90 storage nodes. With all members paused for 15 s, 87 of 1,085 segments took over 2 s, and 63 starts failed.
+With 4 viewers for each gateway, few ranges were polled, so this run does not show a busy gateway's calls. Each gateway still holds a connection to every node.
