@@ -28,3 +28,12 @@ By reading, `ConnectPeers` correctly returns when no dial has ended for 500 ms, 
 Of the next 8,000, 2905 and 4501 show the symptom, with errors of 9% and 17% that fall below 1% within 90 s. By reading, the estimator's change point is approximate, so earlier samples can remain.
 
 **Fix.** The test uses seed 1 and starts the channels one at a time. 1,060 runs gave identical estimates. The limits are unchanged.
+
+## `TestUnavailableOwnerHasOneSuccessorUntilItReturns` caused a handover
+
+**Symptom.** Once in CI, both gateways kept serving the stream themselves after its owner had returned.
+
+**Cause.** Each gateway now looks for the return on its own timer. The test polled ten times a second, so the first to notice sent 16 consecutive requests and adopted the stream, as behind a sticky balancer; then the second did.
+Delaying one gateway's heartbeat by 4 s reproduces the message. A player sends far fewer requests in that time.
+
+**Fix.** The test waits until both gateways have seen the return, and passes with that delay. Its assertions are unchanged.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -135,6 +136,10 @@ func TestUnavailableOwnerHasOneSuccessorUntilItReturns(t *testing.T) {
 				require.Equal(t, gateways[1].get(t, streamID), gateways[2].get(t, streamID))
 			}, time.Minute, 100*time.Millisecond)
 			gateways[0].intercept.Store(nil)
+			// Requests through only the first gateway that notices the return would hand the stream over to it.
+			require.Eventually(t, func() bool {
+				return !slices.ContainsFunc(gateways[1:], func(g *testGateway) bool { return !(*g.peers.Load())[gateways[0].id].isUp() })
+			}, time.Minute, 10*time.Millisecond)
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
 				require.Equal(t, "00", gateways[1].get(t, streamID)+gateways[2].get(t, streamID))
 			}, time.Minute, 100*time.Millisecond)
