@@ -167,7 +167,10 @@ func (i *installation) requireVideos(expectedIDs ...string) {
 	var ids []string
 	for _, record := range records {
 		var content bytes.Buffer
-		require.NoError(i.t, i.newClient().Download(i.t.Context(), &record, &content, client.DownloadOptions{}))
+		i.waitUntil(func(t *assert.CollectT) { // The storage nodes may still be starting.
+			content.Reset()
+			require.NoError(t, i.newClient().Download(i.t.Context(), &record, &content, client.DownloadOptions{}))
+		})
 		require.Equal(i.t, getContent(record.ID), content.Bytes())
 		ids = append(ids, record.ID)
 	}
