@@ -23,12 +23,13 @@ type Call struct {
 	// Tag identifies the call to its owner.
 	Tag int
 
+	query         []byte // the body, if the call is a query
 	id            uint32
 	receivedBytes int
 	sentAt        time.Time
 }
 
-func (c *Call) isBlock() bool { return !c.Manifest && !c.Report }
+func (c *Call) isBlock() bool { return !c.Manifest && !c.Report && c.query == nil }
 
 // Group collects the completions of related calls, so that their owner wakes once, not for each.
 type Group struct {

@@ -36,6 +36,7 @@ const (
 	typeReadManifest
 	typeCancel
 	typeHeartbeat
+	typeQuery // followed by a body of Read.Length bytes
 )
 
 const (
@@ -55,6 +56,7 @@ const (
 	flagPrefersWindows
 	flagCongested
 	flagDisksStuck
+	flagAcceptsQueries
 )
 
 var byteOrder = binary.LittleEndian
@@ -66,6 +68,7 @@ type requestFrame struct {
 	// isExtended adds Read.FirstOffset and Read.Window to the frame.
 	isExtended  bool
 	keepsWindow bool // of a cancellation
+	query       []byte
 }
 
 // appendTo encodes the frame. The deadline is sent relative to now, so clocks need not agree.
@@ -93,7 +96,7 @@ func (f *requestFrame) appendTo(output []byte, now time.Time) []byte {
 			output = byteOrder.AppendUint32(output, length)
 		}
 	}
-	return output
+	return append(output, f.query...)
 }
 
 func encodeFlag(isSet bool, value uint8) uint8 {
@@ -106,6 +109,8 @@ func encodeFlag(isSet bool, value uint8) uint8 {
 // measureRequestFrame returns the size of the frame that starts input, as far as input shows it.
 func measureRequestFrame(input []byte) int {
 	switch {
+	case len(input) >= requestFrameSize && requestType(input[0]) == typeQuery:
+		return requestFrameSize + int(min(byteOrder.Uint32(input[40:]), MaxQueryBytes))
 	case len(input) < requestFrameSize || input[1]&flagExtended == 0:
 		return requestFrameSize
 	case len(input) == requestFrameSize:
@@ -143,15 +148,17 @@ func parseRequestFrame(input []byte, now time.Time) (requestFrame, error) {
 		Window:     selection.Window{IsRequestedAtOnce: input[1]&flagRequestedAtOnce != 0},
 	}
 	windowBytes := frame.read.Length
-	if frame.isExtended {
+	if frame.kind == typeQuery {
+		frame.query = input[requestFrameSize:]
+	} else if frame.isExtended {
 		frame.read.VideoIDLength = input[3]
 		windowBytes += parseExtension(&frame.read, input[requestFrameSize:])
 	}
 	if input[1]&flagDeadline != 0 {
 		frame.read.Deadline = now.Add(time.Duration(int32(byteOrder.Uint32(input[44:]))) * time.Microsecond)
 	}
-	if frame.kind < typeReadBlock || frame.kind > typeHeartbeat || (frame.id == heartbeatID) != (frame.kind == typeHeartbeat) ||
-		frame.read.Key.Fragment > video.ReplicaFragment || windowBytes > MaxPayloadBytes ||
+	if frame.kind < typeReadBlock || frame.kind > typeQuery || (frame.id == heartbeatID) != (frame.kind == typeHeartbeat) ||
+		frame.read.Key.Fragment > video.ReplicaFragment || windowBytes > MaxPayloadBytes || frame.kind == typeQuery && windowBytes > MaxQueryBytes ||
 		frame.read.Offset < 0 || frame.read.Offset > math.MaxInt64/2 {
 		return requestFrame{}, fmt.Errorf("invalid request frame: type=%d id=%d fragment=%d offset=%d length=%d",
 			frame.kind, frame.id, frame.read.Key.Fragment, frame.read.Offset, windowBytes)
@@ -177,7 +184,7 @@ func (h *responseHeader) appendTo(output []byte) []byte {
 	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.Channels, math.MaxUint16)))
 	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.ClientCount, math.MaxUint16)))
 	output = byteOrder.AppendUint16(output, uint16(math.Round(max(0, min(1, h.feedback.Utilization))*math.MaxUint16)))
-	flags := flagAcceptsExtension | encodeFlag(h.feedback.PrefersWindows, flagPrefersWindows) | encodeFlag(h.feedback.AreDisksStuck, flagDisksStuck)
+	flags := flagAcceptsExtension | flagAcceptsQueries | encodeFlag(h.feedback.PrefersWindows, flagPrefersWindows) | encodeFlag(h.feedback.AreDisksStuck, flagDisksStuck)
 	if h.status == StatusCongested {
 		return append(output, byte(StatusBusy), flags|flagCongested)
 	}

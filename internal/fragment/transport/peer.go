@@ -28,16 +28,17 @@ type Peer struct {
 	prefersWindows atomic.Bool
 	failedAt       atomic.Pointer[time.Time]
 
-	mutex      sync.Mutex
-	state      selection.Server
-	calls      map[uint32]*Call
-	lastID     uint32
-	connection *clientConnection // nil until the handshake has finished
-	running    bool              // a goroutine is dialing or receiving
-	receiving  *Call             // the call whose Data that goroutine is writing
-	unsent     []byte            // request frames
-	scheduled  bool              // in client.unsentPeers
-	lastError  error
+	mutex       sync.Mutex
+	state       selection.Server
+	calls       map[uint32]*Call
+	lastID      uint32
+	connection  *clientConnection // nil until the handshake has finished
+	running     bool              // a goroutine is dialing or receiving
+	receiving   *Call             // the call whose Data that goroutine is writing
+	unsent      []byte            // request frames
+	unsentCount int
+	scheduled   bool // in client.unsentPeers
+	lastError   error
 	// disconnectedAt is the end of the last established connection.
 	disconnectedAt time.Time
 
@@ -99,13 +100,11 @@ func (p *Peer) Send(call *Call, now time.Time) {
 		p.lastID++
 	}
 	call.id, call.receivedBytes, call.sentAt = p.lastID, 0, now
-	p.state.RecordRequest(len(p.calls) == 0, now)
-	p.calls[call.id] = call
-	if call.Background {
-		p.state.OutstandingBackground++
-	} else {
-		p.state.Outstanding++
+	if call.query == nil {
+		p.state.RecordRequest(p.state.Outstanding+p.state.OutstandingBackground == 0, now)
 	}
+	p.calls[call.id] = call
+	p.countOutstanding(call, 1)
 	switch {
 	case p.connection != nil:
 		p.enqueueCall(call, now)
@@ -154,9 +153,15 @@ func (p *Peer) enqueueCall(call *Call, now time.Time) {
 		p.finishCall(call, StatusBusy, now)
 		return
 	}
+	if call.query != nil && !p.connection.acceptsQueries {
+		p.finishCall(call, StatusMissing, now)
+		return
+	}
 	frame := requestFrame{kind: typeReadBlock, id: call.id, read: call.Read, isExtended: p.connection.acceptsExtension}
 	if call.Manifest {
 		frame.kind = typeReadManifest
+	} else if call.query != nil {
+		frame.kind, frame.query, frame.isExtended = typeQuery, call.query, false
 	}
 	p.connection.usedAt = now
 	p.enqueueFrame(&frame, now)
@@ -165,6 +170,7 @@ func (p *Peer) enqueueCall(call *Call, now time.Time) {
 func (p *Peer) enqueueFrame(frame *requestFrame, now time.Time) {
 	if p.connection != nil {
 		p.unsent = frame.appendTo(p.unsent, now)
+		p.unsentCount++
 		p.scheduleSend()
 	}
 }
@@ -178,10 +184,16 @@ func (p *Peer) scheduleSend() {
 
 func (p *Peer) removeCall(call *Call) {
 	delete(p.calls, call.id)
-	if call.Background {
-		p.state.OutstandingBackground--
-	} else {
-		p.state.Outstanding--
+	p.countOutstanding(call, -1)
+}
+
+func (p *Peer) countOutstanding(call *Call, change int) {
+	switch {
+	case call.query != nil:
+	case call.Background:
+		p.state.OutstandingBackground += change
+	default:
+		p.state.Outstanding += change
 	}
 }
 

@@ -28,6 +28,7 @@ type clientConnection struct {
 	socket           *socket
 	stream           io.ReadWriter
 	acceptsExtension bool
+	acceptsQueries   bool
 	// header and blockHeader belong to the receiving goroutine.
 	header      [responseHeaderSize]byte
 	blockHeader [erasure.BlockHeaderSize]byte
@@ -79,7 +80,7 @@ func (p *Peer) endConnection(cause error) {
 	if p.connection != nil && p.state.GetSilence(time.Now()) < selection.FailureTimeout {
 		p.disconnectedAt = time.Now()
 	}
-	p.connection, p.running, p.unsent = nil, false, nil
+	p.connection, p.running, p.unsent, p.unsentCount = nil, false, nil, 0
 	p.recordFailure(cause, time.Now())
 }
 
@@ -99,6 +100,7 @@ func (c *clientConnection) performHandshake(config *tls.Config) (greeting respon
 		return greeting, err
 	}
 	c.stream, c.acceptsExtension = c.socket.enableBatching(secure), c.header[27]&flagAcceptsExtension != 0
+	c.acceptsQueries = c.header[27]&flagAcceptsQueries != 0
 	return greeting, c.socket.SetDeadline(time.Time{})
 }
 
@@ -132,7 +134,8 @@ func (p *Peer) sendFrames() (frameCount int) {
 		p.mutex.Unlock()
 		return 0
 	}
-	frames, frameCount := &connection.batch, len(p.unsent)/requestFrameSize
+	frames, frameCount := &connection.batch, p.unsentCount
+	p.unsentCount = 0
 	frames.pieces, p.unsent = append(frames.pieces, append(frames.allocate(len(p.unsent)), p.unsent...)), p.unsent[:0]
 	p.mutex.Unlock()
 
@@ -237,7 +240,7 @@ func (p *Peer) recordFrame(feedback selection.Feedback, now time.Time) {
 
 func (p *Peer) finishCall(call *Call, status Status, now time.Time) {
 	p.removeCall(call)
-	if status == StatusOK && !call.Background && !call.Report {
+	if status == StatusOK && !call.Background && !call.Report && call.query == nil {
 		p.state.RecordResponse(now.Sub(call.sentAt))
 	}
 	call.complete(status)

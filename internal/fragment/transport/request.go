@@ -90,7 +90,8 @@ type Request struct {
 	payload    payload
 	sentBytes  int
 	cancelled  bool
-	rejected   bool // never given to the handler
+	// bypassesHandler is set for a query or a rejected read, which Handler.Submit never gets.
+	bypassesHandler bool
 }
 
 // Respond sends the block or manifest, and takes over one reference to payload. It does not

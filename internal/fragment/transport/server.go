@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -131,6 +132,9 @@ func (c *serverConnection) receiveRequests() error {
 			frames = frames[size:]
 		}
 		c.setCorked(false)
+		if size := measureRequestFrame(frames); size > len(input) {
+			input = make([]byte, size)
+		}
 		length = copy(input, frames)
 	}
 }
@@ -169,7 +173,7 @@ func (c *serverConnection) handleFrame(input []byte, now time.Time) error {
 }
 
 func (c *serverConnection) submitRequest(frame *requestFrame, now time.Time) error {
-	if !c.counted && !frame.read.Background {
+	if !c.counted && !frame.read.Background && frame.kind != typeQuery {
 		c.counted = true
 		c.clientCount.Add(1)
 	}
@@ -188,11 +192,14 @@ func (c *serverConnection) submitRequest(frame *requestFrame, now time.Time) err
 	isUrgent := !frame.read.Background && frame.read.Deadline.Sub(now) <= selection.UrgentSlack
 	isCongested := len(c.requests) >= maxRequests || c.queuedBytes >= 2*maxQueuedBytes || c.queuedBytes >= maxQueuedBytes && !isUrgent
 	c.requests[frame.id] = request
+	request.bypassesHandler = isCongested || frame.kind == typeQuery
 	c.mutex.Unlock()
-	if isCongested {
-		request.rejected = true
+	switch {
+	case isCongested:
 		request.Fail(StatusCongested)
-	} else {
+	case frame.kind == typeQuery:
+		go c.answerQuery(request, bytes.Clone(frame.query))
+	default:
 		c.handler.Submit(request)
 	}
 	return nil
@@ -205,7 +212,7 @@ func (c *serverConnection) cancelRequest(id uint32, keepsWindow bool) {
 		request.cancelled, request.KeepsWindow = true, keepsWindow
 	}
 	c.mutex.Unlock()
-	if request != nil && !request.rejected {
+	if request != nil && !request.bypassesHandler {
 		c.handler.Cancel(request)
 	}
 }
