@@ -21,13 +21,19 @@ type nodeCondition struct {
 	unavailableDiskCount, lostDiskCount int
 }
 
-// getConditions returns the conditions of the nodes that are down or lack a disk, or have left the registry in this term without a drain.
+// getConditions returns the conditions of the nodes that are down or lack a disk, or are not registered although
+// a record names them or they have left in this term without a drain.
 func (r *Repairer) getConditions(view *health.View) map[video.NodeID]nodeCondition {
 	r.undrainedMutex.Lock()
 	defer r.undrainedMutex.Unlock()
 	conditions := map[video.NodeID]nodeCondition{}
 	for id, isUndrained := range r.isUndrained {
 		if isUndrained && view.Get(id).Name == "" {
+			conditions[id] = nodeCondition{level: health.Lost}
+		}
+	}
+	for key := range r.unregisteredNodes.Range {
+		if id := key.(video.NodeID); view.Get(id).Name == "" {
 			conditions[id] = nodeCondition{level: health.Lost}
 		}
 	}
@@ -78,9 +84,6 @@ func (r *Repairer) scanImpairedNodes(ctx context.Context) {
 		nodes := r.config.Verifier.FindNodesWithBadCopies()
 		for id := range current {
 			nodes[id] = true
-		}
-		for id := range r.unregisteredNodes.Range {
-			nodes[id.(video.NodeID)] = true
 		}
 		scan, err := r.scanNodes(ctx, view, slices.Collect(maps.Keys(nodes)), &pacer)
 		if err == nil {
