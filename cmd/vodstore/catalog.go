@@ -18,7 +18,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -108,7 +110,7 @@ func (c *catalogStatusCommand) Run(ctx context.Context) error {
 }
 
 // printStatuses returns an error unless all members serve.
-func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []catalog.MemberStatus) (err error) {
+func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []kv.MemberStatus) (err error) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if !c.JSON {
 		fmt.Fprintln(table, "MEMBER\tSHARD\tAPPLIED\tDATABASE\tSTATE")
@@ -162,7 +164,7 @@ func (c *catalogBackupCommand) writeBackup(ctx context.Context, store *catalog.C
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // only a temporary file remains after a failure
-	summary, err := store.WriteBackup(ctx, clusterID, file)
+	summary, err := backup.Write(ctx, store, clusterID, file)
 	if err != nil {
 		return err
 	}
@@ -184,15 +186,15 @@ type catalogRestoreCommand struct {
 
 func (c *catalogRestoreCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		restoreBackup := store.RestoreBackup
+		restoreBackup := backup.Restore
 		if c.AcceptOldBackup {
-			restoreBackup = store.RestoreBackupOfAnyAge
+			restoreBackup = backup.RestoreAnyAge
 		}
-		summary, err := restoreBackup(ctx, identity.ClusterID, c.File)
+		summary, err := restoreBackup(ctx, store, identity.ClusterID, c.File)
 		if err == nil {
 			err = server.WaitForIncarnation(ctx, identity)
 		}
-		if errors.Is(err, catalog.ErrBackupTooOld) {
+		if errors.Is(err, backup.ErrTooOld) {
 			return fmt.Errorf("%w: run vodstore catalog rebuild instead, or pass --accept-old-backup", err)
 		} else if err == nil {
 			fmt.Printf("Restored %d videos as of %s (shard count: %d). Start the other nodes: the controller then recovers later writes from the storage nodes.\n",

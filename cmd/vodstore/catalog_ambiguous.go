@@ -19,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -59,7 +60,7 @@ func (c *catalogAmbiguousCommand) Run(ctx context.Context) error {
 			currentCreatedAt, size := "", version.FragmentBytes*video.DataFragments
 			if current, err := store.GetVideo(ctx, version.ID); err == nil {
 				currentCreatedAt = current.CreatedAt.Format(time.RFC3339)
-			} else if !errors.Is(err, catalog.ErrNotFound) {
+			} else if !errors.Is(err, kv.ErrNotFound) {
 				return err
 			}
 			if !c.JSON {

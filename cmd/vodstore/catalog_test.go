@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -20,7 +20,7 @@ import (
 func TestCatalogStatusNamesAFullShard(t *testing.T) {
 	member := control.MemberStatus{Name: "m0", Shards: []control.ShardStatus{{HasLeader: true, Detail: "follower"}, {HasLeader: true, Detail: "leader", IsOverQuota: true}}}
 	var output strings.Builder
-	require.NoError(t, new(catalogStatusCommand).printStatuses(&output, []catalog.MemberStatus{{MemberStatus: member}}))
+	require.NoError(t, new(catalogStatusCommand).printStatuses(&output, []kv.MemberStatus{{MemberStatus: member}}))
 	require.Contains(t, output.String(), "follower\n")
 	require.Contains(t, output.String(), "leader; is near its quota")
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -54,7 +54,7 @@ func parseMembers(texts []string, shardCount int) ([]credentials.Member, error) 
 		}
 		addresses := []string{address}
 		for shardIndex := range shardCount {
-			shard, err := catalog.GetShardAddresses(address, shardIndex)
+			shard, err := kv.GetShardAddresses(address, shardIndex)
 			if err != nil {
 				return nil, err
 			}

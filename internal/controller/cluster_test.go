@@ -24,6 +24,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -189,7 +190,7 @@ func (c *fakeCluster) deleteCopies(ctx context.Context, node *fakeNode, keys []v
 		placement, err := c.catalog.GetVersion(ctx, reference)
 		if err == nil {
 			assert.False(c.t, slices.ContainsFunc(placement.ListCopies(), video.Copy{Node: node.ID, Fragment: key.Fragment, ID: key.ID}.IsSameFile), "deleted referenced copy %s", key)
-		} else if !errors.Is(err, catalog.ErrNotFound) {
+		} else if !errors.Is(err, kv.ErrNotFound) {
 			return err
 		}
 		c.update(func() { delete(node.isCorrupt, key) })

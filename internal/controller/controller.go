@@ -19,6 +19,8 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/election"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -139,9 +141,9 @@ func handleOnLeader[Request, Response any](p *Process, procedure control.Procedu
 		}
 		response, err := serve(term, ctx, request)
 		switch {
-		case errors.Is(err, catalog.ErrNotFound):
+		case errors.Is(err, kv.ErrNotFound):
 			err = connect.NewError(connect.CodeNotFound, err)
-		case errors.Is(err, catalog.ErrUnavailable):
+		case errors.Is(err, kv.ErrUnavailable):
 			err = connect.NewError(connect.CodeUnavailable, err)
 		}
 		return response, err
@@ -171,7 +173,7 @@ func (p *Process) RunTerms(ctx context.Context) error {
 		err = term.run(ctx, func() { p.term.Store(term) })
 		p.term.Store(nil)
 		p.Logger.Info("term ended", "reason", err)
-		if errors.Is(err, catalog.ErrDeposed) {
+		if errors.Is(err, election.ErrDeposed) {
 			continue
 		}
 		resignContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), resignTimeout)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/controller/health"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/election"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -41,5 +41,5 @@ func (l *leader) awaitSuccessor(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: a node knows a newer fence than %+v", catalog.ErrDeposed, l.catalog.Fence)
+	return fmt.Errorf("%w: a node knows a newer fence than %+v", election.ErrDeposed, l.catalog.Fence)
 }

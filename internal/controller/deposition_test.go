@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/controller/health"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/election"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -33,7 +33,7 @@ func TestLeaderAnswersACallerWithANewerFenceOnlyIfTheCatalogConfirmsIt(t *testin
 	c.catalog.Close()
 	require.NoError(t, listNodes(term.catalog.Fence), "an outage of the catalog ends no term")
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(listNodes(newer)))
-	require.ErrorIs(t, term.awaitSuccessor(t.Context()), catalog.ErrDeposed)
+	require.ErrorIs(t, term.awaitSuccessor(t.Context()), election.ErrDeposed)
 }
 
 func TestLeaderWithoutCatalogEndsItsTermWhenANodeRefusesItsFence(t *testing.T) {
@@ -45,5 +45,5 @@ func TestLeaderWithoutCatalogEndsItsTermWhenANodeRefusesItsFence(t *testing.T) {
 	term.fleet.RecordPoll(term.fleet.SetNodes(t.Context(), []cluster.Node{c.getNode(1).Node})[0], health.PollResult{Err: refusalOfRelease})
 	ctx, cancel := context.WithTimeout(t.Context(), convergenceTimeout)
 	defer cancel()
-	require.ErrorIs(t, term.run(ctx, func() {}), catalog.ErrDeposed)
+	require.ErrorIs(t, term.run(ctx, func() {}), election.ErrDeposed)
 }

@@ -20,6 +20,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -77,7 +79,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, m
 	l.collector = gc.New(gc.Config{
 		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
 		DeletedCopies: metrics.deletedCopies, TombstoneRetention: settings.TombstoneRetention,
-		GetAuditTimes: func() catalog.AuditTimes { return l.auditor.GetReport().AuditTimes },
+		GetAuditTimes: func() registry.AuditTimes { return l.auditor.GetReport().AuditTimes },
 	})
 	l.rebuilder = &recovery.Rebuilder{Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger}
 	l.publisher = &recovery.Publisher{Catalog: leadership.Catalog, Fleet: l.fleet, Logger: logger}
@@ -104,7 +106,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	group.Go(func() { resign(l.awaitSuccessor(ctx)) })
 	startLoops := func(loops ...func(context.Context)) {
 		for _, run := range loops {
-			group.Go(func() { run(catalog.SkipUndecodableKeys(ctx, l.undecodableKeys.reportKey)) })
+			group.Go(func() { run(schema.SkipUndecodableKeys(ctx, l.undecodableKeys.reportKey)) })
 		}
 	}
 	startComponents := sync.OnceFunc(func() {

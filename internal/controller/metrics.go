@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 )
 
 const (
@@ -55,7 +56,7 @@ func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metri
 
 // updateCatalogMetric keeps the previous value while the catalog does not answer.
 func (p *Process) updateCatalogMetric(ctx context.Context) {
-	if err := p.catalog.CheckComplete(ctx); err == nil || errors.Is(err, catalog.ErrRebuilding) || errors.Is(err, catalog.ErrShardLost) || errors.Is(err, catalog.ErrTooFewNodes) {
+	if err := p.catalog.CheckComplete(ctx); err == nil || errors.Is(err, registry.ErrRebuilding) || errors.Is(err, catalog.ErrShardLost) || errors.Is(err, registry.ErrTooFewNodes) {
 		p.metrics.catalogClosed.Set(convertToGauge(err != nil))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -139,7 +140,7 @@ func (p *premiereLoader) resolveVersions(ctx context.Context, now time.Time) err
 	}) {
 		if index < maxPremiereLookups {
 			placement, err := p.catalog.GetVideo(ctx, tracked.VideoID)
-			if errors.Is(err, catalog.ErrNotFound) {
+			if errors.Is(err, kv.ErrNotFound) {
 				placement = &video.Placement{}
 			} else if err != nil {
 				return err

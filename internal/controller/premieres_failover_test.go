@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestAbandonedAnnouncementIsRemovedAfterFailover(t *testing.T) {
@@ -25,5 +25,5 @@ func TestAbandonedAnnouncementIsRemovedAfterFailover(t *testing.T) {
 
 	require.NoError(t, loader.refresh(t.Context(), time.Now()))
 	_, err = c.catalog.GetPremiere(t.Context(), "deleted")
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 }

@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model"
 )
 
@@ -27,8 +28,8 @@ func TestReplicasFollowTheFleet(t *testing.T) {
 		node.setSeekingDisk()
 	}
 	// Each video has one small run, which gets one replica. Nodes 13 to 15 hold no homes.
-	section := catalog.EncodeReplicaSection(&video.Placement{Runs: []video.Run{{Segments: video.ObjectRange{First: 1, Count: 150}, SegmentBytes: 64_000, IsAuxiliary: true}}})
-	require.NoError(t, c.catalog.LoadRecords(t.Context(), func(yield func(*video.Record) bool) {
+	section := schema.EncodeReplicaSection(&video.Placement{Runs: []video.Run{{Segments: video.ObjectRange{First: 1, Count: 150}, SegmentBytes: 64_000, IsAuxiliary: true}}})
+	require.NoError(t, backup.LoadRecords(t.Context(), c.catalog, func(yield func(*video.Record) bool) {
 		for index := range videoCount {
 			record := catalogtest.NewRecord(fmt.Sprint("video-", index), 1)
 			record.ReplicaSection = section

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -83,7 +84,7 @@ func takeLongestPlanGap(gateways []*fakeGateway) (longest time.Duration) {
 
 func (c *fakeCluster) loadCatalog(videoCount int) []video.Reference {
 	var references []video.Reference
-	require.NoError(c.t, c.catalog.LoadRecords(c.t.Context(), func(yield func(*video.Record) bool) {
+	require.NoError(c.t, backup.LoadRecords(c.t.Context(), c.catalog, func(yield func(*video.Record) bool) {
 		for index := range videoCount {
 			record := catalogtest.NewRecord(fmt.Sprint("video-", index), 0)
 			for fragment := 0; fragment < video.TotalFragments; {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -28,7 +29,7 @@ type undecodableKeys struct {
 	revisions map[string]int64 // if the report had none, 0 until forgetChangedKeys has read it
 }
 
-func (u *undecodableKeys) reportKey(failure *catalog.DecodeError) {
+func (u *undecodableKeys) reportKey(failure *schema.DecodeError) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if _, isKnown := u.revisions[failure.Key]; !isKnown && len(u.revisions) < maxReportedKeys {

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -53,7 +54,7 @@ func TestHealthForgetsAKeyThatIsRewrittenDirectlyAfterItsReport(t *testing.T) {
 	catalogtest.PutRawValue(t, credentials, "invalid", "v/damaged", "v/rewritten")
 	for _, id := range []string{"damaged", "rewritten"} {
 		_, err := keys.catalog.GetVideo(t.Context(), id)
-		require.NoError(t, catalog.SkipDecodeError(catalog.SkipUndecodableKeys(t.Context(), keys.reportKey), err))
+		require.NoError(t, schema.SkipDecodeError(schema.SkipUndecodableKeys(t.Context(), keys.reportKey), err))
 	}
 	require.Len(t, keys.listKeys(), 2)
 	catalogtest.PutRawValue(t, credentials, string(catalog.NewRecordMarker(catalogtest.NewRecord("rewritten", 1)).Record), "v/rewritten")

@@ -9,11 +9,12 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
 func TestRefusalIsNotRecordedAfterALossOfReceipts(t *testing.T) {
-	for _, refusal := range []error{catalog.ErrRepeated, catalog.ErrNotFound, video.ErrPreconditionFailed} {
+	for _, refusal := range []error{catalog.ErrRepeated, kv.ErrNotFound, video.ErrPreconditionFailed} {
 		for _, isEmptied := range []bool{true, false} {
 			store, ctx := memoryetcd.Start(t, 1), t.Context()
 			g := &gateway{catalog: store.Connect()}

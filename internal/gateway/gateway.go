@@ -28,6 +28,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
@@ -93,12 +94,12 @@ type gateway struct {
 	refusals  uploadRefusals
 
 	secrets        atomic.Pointer[secrets]
-	registry       atomic.Pointer[registry]
+	registry       atomic.Pointer[nodeSnapshot]
 	plan           atomic.Pointer[model.Plan]
 	registryLoaded chan struct{} // closed when registry is first set
 	nodesConnected chan struct{} // closed when the first dials to the storage nodes have ended
 
-	nodeWatcher *catalog.NodeWatcher
+	nodeWatcher *registry.NodeWatcher
 	planTime    atomic.Pointer[time.Time] // of the arrival of plan
 	fence       controllerFence
 

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 )
 
 // maxStoredHiddenBytes bounds the list of hidden files in a receipt.
@@ -43,7 +44,7 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 		setStoredBody(ctx, stored)
 		return err
 	})
-	if errors.Is(err, catalog.ErrRebuilding) && precondition == (video.Precondition{}) {
+	if errors.Is(err, registry.ErrRebuilding) && precondition == (video.Precondition{}) {
 		result = api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true}
 		setStoredBody(ctx, result)
 		err = g.catalog.HideDuringRebuild(ctx, id, body.Patterns)

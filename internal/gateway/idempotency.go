@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
@@ -226,7 +227,7 @@ func (g *gateway) describeEarlierVideo(ctx context.Context, id string, earlier *
 	record.Replaced, record.ReplacedTrack = describeVersion(replaced), earlier.ReplacedTrack
 	if placement, err := g.catalog.GetVersion(ctx, current.Reference()); err == nil {
 		g.readManifestFields(ctx, placement, record)
-	} else if !errors.Is(err, catalog.ErrNotFound) {
+	} else if !errors.Is(err, kv.ErrNotFound) {
 		return nil, err
 	}
 	return record, nil

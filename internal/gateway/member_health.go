@@ -8,13 +8,15 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // memberReport is the state of the metadata members.
 type memberReport struct {
-	statuses    []catalog.MemberStatus
+	statuses    []kv.MemberStatus
 	isAvailable bool
 	catalogErr  error
 	// isRebuildReported means that the leading controller has a condition for the rebuild.
@@ -47,7 +49,7 @@ func (r memberReport) listNodes() (nodes []api.Node) {
 	return nodes
 }
 
-func describeDamage(status catalog.MemberStatus) string {
+func describeDamage(status kv.MemberStatus) string {
 	for index, shard := range status.Shards {
 		if shard.Damage != "" {
 			return fmt.Sprintf("found damage in the database of shard %d: %s", index, shard.Damage)
@@ -80,10 +82,10 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 	switch {
 	case errors.Is(r.catalogErr, catalog.ErrShardLost), errors.Is(r.catalogErr, catalog.ErrCatalogReplaced):
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: r.catalogErr.Error()})
-	case errors.Is(r.catalogErr, catalog.ErrShardClosed):
+	case errors.Is(r.catalogErr, registry.ErrShardClosed):
 		const message = "no video can be started until vodstore catalog restore or recover has succeeded: repeat the command if it was interrupted"
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: message})
-	case errors.Is(r.catalogErr, catalog.ErrRebuilding) && !r.isRebuildReported:
+	case errors.Is(r.catalogErr, registry.ErrRebuilding) && !r.isRebuildReported:
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: "no video can be started until a controller has rebuilt the catalog"})
 	}
 	for _, index := range r.listFullShards() {

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -23,7 +23,7 @@ func (g *gateway) checkNotMetadataMember(ctx context.Context, name string) error
 		return nil
 	}
 	_, err := g.catalog.GetNode(ctx, name)
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
 	}
 	return err
@@ -70,10 +70,10 @@ func (g *gateway) deliverRegistration(ctx context.Context, updated cluster.Node)
 func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) error {
 	name := request.PathValue("name")
 	target, err := g.catalog.GetNode(request.Context(), name)
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		if err = g.removeUnreadNode(request.Context(), name); err == nil {
 			writer.WriteHeader(http.StatusNoContent)
-		} else if errors.Is(err, catalog.ErrNotFound) && g.isMetadataMember(name) {
+		} else if errors.Is(err, kv.ErrNotFound) && g.isMetadataMember(name) {
 			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which can be replaced but not removed", name)
 		}
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -220,7 +221,7 @@ func (l *fileLister) readVersionFiles(ctx context.Context, version *catalog.Vers
 		ctx, cancel := context.WithDeadline(ctx, l.deadline)
 		defer cancel()
 		placement, err := l.catalog.GetVersion(ctx, version.Record.Reference())
-		if errors.Is(err, catalog.ErrNotFound) {
+		if errors.Is(err, kv.ErrNotFound) {
 			return &packageFiles{}, nil
 		} else if err == nil {
 			files, err = l.readPackageFiles(ctx, placement)

@@ -28,7 +28,7 @@ func TestLongCallEndsOnlyOnceItsControllerIsPaused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pausedAt := time.Now().Add(time.Minute)
 		g := &gateway{node: &node.Node{Client: &http.Client{Transport: pausingTransport{pausedAt}}}}
-		g.registry.Store(&registry{nodes: []cluster.Node{{Role: cluster.RoleController, Address: "controller:1"}}})
+		g.registry.Store(&nodeSnapshot{nodes: []cluster.Node{{Role: cluster.RoleController, Address: "controller:1"}}})
 		_, err := callLeader(t.Context(), g, control.VerifyVideo, &control.VideoRequest{}, verifyTimeout)
 		require.ErrorContains(t, err, "none of 1 controllers answered")
 		require.WithinRange(t, time.Now(), pausedAt, pausedAt.Add(15*time.Second))

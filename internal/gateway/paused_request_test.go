@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -37,7 +38,7 @@ func TestRequestThatIsReadAfterAPauseAcrossARecoveryHasNoEffect(t *testing.T) {
 		for range 2 { // before and after the tick that ends the pause
 			for _, age := range []string{"", "1"} {
 				err := deleteVideo(age)
-				require.ErrorIs(t, err, catalog.ErrUnavailable)
+				require.ErrorIs(t, err, kv.ErrUnavailable)
 				require.Equal(t, http.StatusServiceUnavailable, toProblem(err).Status, "the request may be new")
 			}
 			_, err := g.catalog.GetVideo(t.Context(), "pilot")

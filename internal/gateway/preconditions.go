@@ -8,7 +8,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // withPrecondition is withVideoID for a write that enforces If-Match and If-None-Match.
@@ -73,7 +73,7 @@ func (g *gateway) checkPrecondition(ctx context.Context, id string, precondition
 	placement, err := g.catalog.GetVideo(ctx, id)
 	if err == nil {
 		err = precondition.Check(&placement.Record)
-	} else if errors.Is(err, catalog.ErrNotFound) {
+	} else if errors.Is(err, kv.ErrNotFound) {
 		err = precondition.Check(nil)
 	}
 	if err != nil {

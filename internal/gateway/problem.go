@@ -19,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const maxJSONBodyBytes = 64 << 10
@@ -71,11 +72,11 @@ var statusByError = []struct {
 	{media.ErrTooLarge, http.StatusRequestEntityTooLarge},
 	{video.ErrPreconditionFailed, http.StatusPreconditionFailed},
 	{ingest.ErrUnavailable, http.StatusServiceUnavailable},
-	{catalog.ErrUnavailable, http.StatusServiceUnavailable},
+	{kv.ErrUnavailable, http.StatusServiceUnavailable},
 	{fetch.ErrUnavailable, http.StatusServiceUnavailable},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable},
 	{context.Canceled, http.StatusServiceUnavailable},
-	{catalog.ErrNotFound, http.StatusNotFound},
+	{kv.ErrNotFound, http.StatusNotFound},
 }
 
 func toProblem(err error) *api.Problem {

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -31,7 +32,7 @@ func (g *gateway) checkCatalog(ctx context.Context) error {
 		return err
 	case len(g.registry.Load().storageNames) == 0:
 		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")
-	case errors.Is(err, catalog.ErrTooFewNodes):
+	case errors.Is(err, registry.ErrTooFewNodes):
 		return nil
 	default:
 		return err
@@ -58,7 +59,7 @@ func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 			ctx, cancel := context.WithTimeout(request.Context(), rebuildCheckTimeout)
 			err := g.checkCatalog(ctx)
 			cancel()
-			isRebuilding := errors.Is(err, catalog.ErrRebuilding)
+			isRebuilding := errors.Is(err, registry.ErrRebuilding)
 			isTakedown := request.Method == http.MethodDelete || request.Method == http.MethodPost && strings.HasSuffix(path, "/hidden-files")
 			if isRebuilding && !isTakedown || isEarly && !isRebuilding && err != nil {
 				writer.Header().Set("Access-Control-Allow-Origin", "*")

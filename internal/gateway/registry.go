@@ -19,15 +19,15 @@ const (
 	minSpareUploadServers = video.TotalFragments
 )
 
-// registry is an immutable snapshot of the registered nodes.
-type registry struct {
+// nodeSnapshot is an immutable snapshot of the registered nodes.
+type nodeSnapshot struct {
 	nodes        []cluster.Node
 	storageNames map[video.NodeID]string
 	leavingCount int // storage nodes that are draining or drained
 }
 
-func newRegistry(nodes []cluster.Node) *registry {
-	snapshot := &registry{nodes: nodes, storageNames: map[video.NodeID]string{}}
+func newNodeSnapshot(nodes []cluster.Node) *nodeSnapshot {
+	snapshot := &nodeSnapshot{nodes: nodes, storageNames: map[video.NodeID]string{}}
 	for _, registered := range nodes {
 		if registered.Role == cluster.RoleStorage {
 			snapshot.storageNames[registered.ID] = registered.Name
@@ -39,7 +39,7 @@ func newRegistry(nodes []cluster.Node) *registry {
 	return snapshot
 }
 
-func (r *registry) getStorageName(id video.NodeID) string {
+func (r *nodeSnapshot) getStorageName(id video.NodeID) string {
 	if name, found := r.storageNames[id]; found {
 		return name
 	}
@@ -50,7 +50,7 @@ func (g *gateway) setNodes(nodes []cluster.Node) {
 	g.reader.SetNodes(nodes)
 	g.markers.SetNodes(nodes)
 	g.forwarder.SetNodes(nodes)
-	if previous := g.registry.Swap(newRegistry(nodes)); previous == nil {
+	if previous := g.registry.Swap(newNodeSnapshot(nodes)); previous == nil {
 		close(g.registryLoaded)
 	}
 }

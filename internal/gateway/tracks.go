@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // maxEditAttemptCount bounds how often an edit starts again because another write has committed first.
@@ -132,7 +133,7 @@ func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, i
 // the video does not create it again after a delete.
 func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err error) {
 	mayCreate := edit.hasContent && edit.current == nil
-	if edit.current, err = g.openCurrentVersion(ctx, edit.id); errors.Is(err, catalog.ErrNotFound) && mayCreate {
+	if edit.current, err = g.openCurrentVersion(ctx, edit.id); errors.Is(err, kv.ErrNotFound) && mayCreate {
 		return edit.precondition.Check(nil)
 	} else if err != nil {
 		return err

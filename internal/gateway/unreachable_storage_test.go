@@ -24,7 +24,7 @@ func TestHealthNamesStorageNodesThatOnlyTheLeaderReaches(t *testing.T) {
 		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		address := server.Listener.Addr().String()
-		registered := &registry{nodes: []cluster.Node{{Role: cluster.RoleController, Address: address}}}
+		registered := &nodeSnapshot{nodes: []cluster.Node{{Role: cluster.RoleController, Address: address}}}
 		var observed api.NodeList
 		var expectedNames []string
 		for index := range 6 {

@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -34,7 +35,7 @@ func classifyUploadError(err error) control.UploadRefusal {
 	switch {
 	case errors.Is(err, catalog.ErrTooFewMarkers):
 		return control.RefusalMarkers
-	case errors.Is(err, catalog.ErrUnavailable):
+	case errors.Is(err, kv.ErrUnavailable):
 		return control.RefusalCatalog
 	case !errors.Is(err, ingest.ErrUnavailable):
 		return ""

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -74,7 +75,7 @@ func writeRecord(writer http.ResponseWriter, status int, record *api.Video) erro
 
 func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		problem := toProblem(err)
 		if problem.Deleted, err = g.catalog.WasDeleted(request.Context(), id); err == nil {
 			return problem
@@ -90,7 +91,7 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 
 // deleteVideo also succeeds for an absent video.
 func (g *gateway) deleteVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	if err := g.catalog.DeleteVideoIf(request.Context(), id, precondition); err != nil && !errors.Is(err, catalog.ErrNotFound) {
+	if err := g.catalog.DeleteVideoIf(request.Context(), id, precondition); err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -64,7 +65,7 @@ func (s *server) recordDirectories(ctx context.Context) error {
 		err := client.SetDataDirectories(ctx, s.Name, s.store.GetNodeID(), byPath)
 		if err == nil {
 			s.recordedDirectories = directoryRecord{incarnation, byPath}
-		} else if errors.Is(err, catalog.ErrNotFound) {
+		} else if errors.Is(err, kv.ErrNotFound) {
 			return nil // A later call succeeds if the node registers again.
 		}
 		return err

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -30,7 +32,7 @@ func (s *server) register(ctx context.Context) (registration cluster.Node, fence
 	}
 	defer client.Close()
 	stored, err := client.GetNode(ctx, s.Name)
-	for err != nil && !errors.Is(err, catalog.ErrNotFound) && wait.Sleep(ctx, time.Second) {
+	for err != nil && !errors.Is(err, kv.ErrNotFound) && wait.Sleep(ctx, time.Second) {
 		s.Logger.Warn("waiting for the catalog", "error", err)
 		stored, err = client.GetNode(ctx, s.Name)
 	}
@@ -100,10 +102,10 @@ func (s *server) needsRegistration(ctx context.Context) bool {
 	own, incarnation := s.registration, s.fence.Incarnation
 	s.mutex.Unlock()
 	stored, err := client.GetNode(ctx, own.Name) // A retired node may have another name than s.Name.
-	if errors.Is(err, catalog.ErrNotFound) && errors.Is(client.CheckNodeID(ctx, own), catalog.ErrNodeIDInUse) {
+	if errors.Is(err, kv.ErrNotFound) && errors.Is(client.CheckNodeID(ctx, own), registry.ErrNodeIDInUse) {
 		s.Ready.Store(false)
 		return true
-	} else if errors.Is(err, catalog.ErrNotFound) && !own.IsLeaving() {
+	} else if errors.Is(err, kv.ErrNotFound) && !own.IsLeaving() {
 		fence, err := client.GetFence(ctx)
 		retired, _ := client.ListRetiredNodes(ctx) // The next check repeats a failure.
 		return retired.Contains(own.ID) || err == nil && fence.Incarnation != incarnation

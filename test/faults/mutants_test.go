@@ -78,7 +78,7 @@ var mutants = []mutant{
 		testPackage: "./internal/storage", testName: "TestReadReplica", clusterTestName: "TestAllFeatures", clusterOutput: string(promiseBytes),
 	},
 	{
-		name: "stale-lookup", file: "internal/metadata/catalog/members.go",
+		name: "stale-lookup", file: "internal/metadata/kv/members.go",
 		original:    "isReadOnly(request.Failure) {",
 		replacement: "isReadOnly(request.Failure) { for _, read := range request.Success { read.GetRequestRange().Serializable = true }",
 		testPackage: "./test/metadata", testName: "TestIsolatedFollowerAnswersNoStaleRead", clusterOutput: string(promiseLinearizable),

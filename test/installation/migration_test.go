@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/etcdtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
@@ -20,7 +20,7 @@ var oldExecutable = flag.String("old-executable", "", "vodstore binary of v0.7.0
 // useExternalEtcd creates credentials whose two shards are plain etcd servers.
 func (i *installation) useExternalEtcd() (identity credentials.Identity, externalPath string) {
 	created := etcdtest.Start(i.t, 2)
-	endpoints, err := catalog.ListEndpoints(created)
+	endpoints, err := kv.ListEndpoints(created)
 	require.NoError(i.t, err)
 	require.NoError(i.t, os.CopyFS(i.CredentialsDirectory, os.DirFS(created.Directory)))
 	text, err := json.Marshal(map[string]any{

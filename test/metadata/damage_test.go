@@ -19,8 +19,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -39,7 +39,7 @@ func newDamageFixture(t *testing.T, memberCount int) *damageFixture {
 	var err error
 	f.entry, err = f.readEntry(0)
 	require.NoError(t, err)
-	f.waitUntil(waitTimeout, "the databases hold all records", func([]catalog.MemberStatus) bool {
+	f.waitUntil(waitTimeout, "the databases hold all records", func([]kv.MemberStatus) bool {
 		return !slices.ContainsFunc(f.listAll(), func(index int) bool {
 			return !bytes.Contains(f.readDatabase(index), []byte("v/"+f.records[len(f.records)-1].ID))
 		})
@@ -126,7 +126,7 @@ func (f *damageFixture) stopAll() {
 // requireReplaced checks that exactly the damaged members report damage, and that all serve the intact content.
 func (f *damageFixture) requireReplaced(damaged ...int) {
 	f.t.Helper()
-	f.waitUntil(waitTimeout, fmt.Sprint("members ", damaged, " are replaced"), func(statuses []catalog.MemberStatus) bool {
+	f.waitUntil(waitTimeout, fmt.Sprint("members ", damaged, " are replaced"), func(statuses []kv.MemberStatus) bool {
 		return areServing(f.listAll()...)(statuses) &&
 			!slices.ContainsFunc(f.listAll(), func(index int) bool {
 				return slices.Contains(damaged, index) != (statuses[index].Shards[0].Damage != "")
@@ -226,8 +226,8 @@ func TestDamagedMajorityServesOnlyAfterForcedRecovery(t *testing.T) {
 	f.stopAll()
 	f.damageEntry("value", 0, 1)
 	f.start(f.listAll()...)
-	f.waitUntil(waitTimeout, "members 0 and 1 report damage", func(statuses []catalog.MemberStatus) bool {
-		return !slices.ContainsFunc(statuses[:2], func(status catalog.MemberStatus) bool { return status.Err != nil || status.Shards[0].Damage == "" })
+	f.waitUntil(waitTimeout, "members 0 and 1 report damage", func(statuses []kv.MemberStatus) bool {
+		return !slices.ContainsFunc(statuses[:2], func(status kv.MemberStatus) bool { return status.Err != nil || status.Shards[0].Damage == "" })
 	})
 	f.requireUnavailable()
 	f.requireCatalogCommand("recover", "--accept-data-loss")

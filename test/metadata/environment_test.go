@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // net/http exempts loopback addresses from the proxy, but not 0.0.0.0, which also reaches this machine.
@@ -49,7 +49,7 @@ func TestLeaderWithHungLogDoesNotServe(t *testing.T) {
 	require.NoError(t, syscall.Mkfifo(filepath.Join(logDirectory, "1.tmp"), 0o600))
 	other := pb.NewKVClient(g.connectToShard((hung+1)%3, 0))
 	writtenBytes := 0
-	g.waitUntil(waitTimeout, "2 segments of 8 MiB are full", func([]catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "2 segments of 8 MiB are full", func([]kv.MemberStatus) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		if _, err := other.Put(ctx, &pb.PutRequest{Key: []byte("any"), Value: make([]byte, 1<<20)}); err == nil {
@@ -57,7 +57,7 @@ func TestLeaderWithHungLogDoesNotServe(t *testing.T) {
 		}
 		return writtenBytes > 20<<20
 	})
-	g.waitUntil(waitTimeout, "the member neither serves nor leads", func(statuses []catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "the member neither serves nor leads", func(statuses []kv.MemberStatus) bool {
 		return statuses[hung].Err == nil && !statuses[hung].IsServing() && !statuses[hung].Shards[0].IsLeader
 	})
 }

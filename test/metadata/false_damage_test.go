@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestDamagedIncarnationFileDoesNotCloseShard(t *testing.T) {
@@ -32,7 +32,7 @@ func TestSoleMemberRestartsAfterTransientReadFault(t *testing.T) {
 	t.Parallel()
 	f := newDamageFixture(t, 1)
 	f.damageEntry("value", 0)
-	f.waitUntil(waitTimeout, "the member withholds the entry", func([]catalog.MemberStatus) bool {
+	f.waitUntil(waitTimeout, "the member withholds the entry", func([]kv.MemberStatus) bool {
 		_, err := f.readEntry(0)
 		return err != nil
 	})

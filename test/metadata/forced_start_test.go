@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -42,7 +42,7 @@ func TestForcedRecoveryClosesShardsAfterARestart(t *testing.T) {
 	g := startMemberGroup(t, 3, 2)
 	g.kill(0, 1, 2)
 	g.start(0)
-	g.waitUntil(time.Minute, "member 0 answers", func(statuses []catalog.MemberStatus) bool { return statuses[0].Err == nil })
+	g.waitUntil(time.Minute, "member 0 answers", func(statuses []kv.MemberStatus) bool { return statuses[0].Err == nil })
 	_, err := control.ForceRecovery.Call(t.Context(), g.httpClient, g.identity.Members[0].Address, &control.ForceRecoveryRequest{IsPreparation: true})
 	require.NoError(t, err)
 	g.kill(0)

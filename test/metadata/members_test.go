@@ -21,6 +21,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
@@ -167,11 +168,11 @@ func (g *memberGroup) checkLogs() {
 	}
 }
 
-func (g *memberGroup) getStatuses() []catalog.MemberStatus {
-	return catalog.GetMemberStatuses(g.t.Context(), g.httpClient, g.identity.Identity)
+func (g *memberGroup) getStatuses() []kv.MemberStatus {
+	return kv.GetMemberStatuses(g.t.Context(), g.httpClient, g.identity.Identity)
 }
 
-func (g *memberGroup) waitUntil(timeout time.Duration, description string, condition func([]catalog.MemberStatus) bool) {
+func (g *memberGroup) waitUntil(timeout time.Duration, description string, condition func([]kv.MemberStatus) bool) {
 	g.t.Helper()
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		statuses := g.getStatuses()
@@ -182,8 +183,8 @@ func (g *memberGroup) waitUntil(timeout time.Duration, description string, condi
 	}
 }
 
-func areServing(indexes ...int) func([]catalog.MemberStatus) bool {
-	return func(statuses []catalog.MemberStatus) bool {
+func areServing(indexes ...int) func([]kv.MemberStatus) bool {
+	return func(statuses []kv.MemberStatus) bool {
 		return !slices.ContainsFunc(indexes, func(index int) bool { return statuses[index].Err != nil || !statuses[index].IsServing() })
 	}
 }
@@ -195,8 +196,8 @@ func (g *memberGroup) waitUntilServing(indexes ...int) {
 
 // findLeader returns the member that leads shard 0.
 func (g *memberGroup) findLeader() (leader int) {
-	g.waitUntil(waitTimeout, "shard 0 has a leader", func(statuses []catalog.MemberStatus) bool {
-		leader = slices.IndexFunc(statuses, func(status catalog.MemberStatus) bool { return status.Err == nil && status.Shards[0].IsLeader })
+	g.waitUntil(waitTimeout, "shard 0 has a leader", func(statuses []kv.MemberStatus) bool {
+		leader = slices.IndexFunc(statuses, func(status kv.MemberStatus) bool { return status.Err == nil && status.Shards[0].IsLeader })
 		return leader >= 0
 	})
 	return leader
@@ -204,7 +205,7 @@ func (g *memberGroup) findLeader() (leader int) {
 
 // connectToShard returns a connection to etcd itself on one member.
 func (g *memberGroup) connectToShard(index, shardIndex int) *grpc.ClientConn {
-	addresses, err := catalog.GetShardAddresses(g.identity.Members[index].Address, shardIndex)
+	addresses, err := kv.GetShardAddresses(g.identity.Members[index].Address, shardIndex)
 	require.NoError(g.t, err)
 	connection, err := grpc.NewClient(addresses.Client, grpc.WithTransportCredentials(grpccredentials.NewTLS(g.identity.NewTLSConfig())))
 	require.NoError(g.t, err)
@@ -218,7 +219,7 @@ func (g *memberGroup) requireUnavailable() {
 	ctx, cancel := context.WithTimeout(g.t.Context(), 3*time.Second)
 	defer cancel()
 	_, err := g.client.GetVideo(ctx, "any")
-	require.ErrorIs(g.t, err, catalog.ErrUnavailable)
+	require.ErrorIs(g.t, err, kv.ErrUnavailable)
 }
 
 // saveDisk copies a stopped member's data directory and returns a function that puts the copy back.

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
@@ -28,8 +28,8 @@ func (g *memberGroup) requireNewIncarnation() {
 		require.NoError(g.t, err)
 		require.True(g.t, isSuspended)
 	}
-	g.waitUntil(waitTimeout, "the running members have stored the incarnation", func(statuses []catalog.MemberStatus) bool {
-		return !slices.ContainsFunc(statuses, func(status catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "the running members have stored the incarnation", func(statuses []kv.MemberStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status kv.MemberStatus) bool {
 			return slices.ContainsFunc(status.Shards, func(shard control.ShardStatus) bool { return shard.Incarnation != fence.Incarnation })
 		})
 	})
@@ -67,8 +67,8 @@ func TestReplaceMemberAtNewAddress(t *testing.T) {
 	}
 	g.requireVideos(records)
 	// The command fails during a transfer of leadership, which follows while one member leads both shards.
-	g.waitUntil(waitTimeout, "two members each lead one shard", func(statuses []catalog.MemberStatus) bool {
-		return len(slices.DeleteFunc(statuses, func(status catalog.MemberStatus) bool { return countLedShards(status) != 1 })) == 2
+	g.waitUntil(waitTimeout, "two members each lead one shard", func(statuses []kv.MemberStatus) bool {
+		return len(slices.DeleteFunc(statuses, func(status kv.MemberStatus) bool { return countLedShards(status) != 1 })) == 2
 	})
 	g.waitUntilServing(g.listAll()...)
 	require.Contains(t, g.requireCatalogCommand("status"), "leader")
@@ -153,7 +153,7 @@ func TestEveryShardIsCompacted(t *testing.T) {
 	g.flags = []string{"--compaction-interval", "1s"}
 	g.startAndWait(g.listAll()...)
 	records := g.commitVideos()
-	g.waitUntil(waitTimeout, "every shard is compacted", func([]catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "every shard is compacted", func([]kv.MemberStatus) bool {
 		compacted := g.readMetric(0, "compacted_revision")
 		return compacted[0] > 1 && compacted[1] > 1
 	})
@@ -174,19 +174,19 @@ func TestRestartClearsQuotaAlarm(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, catalogtest.Commit(t.Context(), g.client, catalogtest.NewRecord("refused", 1)), "database space exceeded")
 	require.ErrorContains(t, g.client.DeleteVideo(t.Context(), records[0].ID), "database space exceeded") // it writes a retirement
-	g.waitUntil(waitTimeout, "the status has the alarm", func(statuses []catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "the status has the alarm", func(statuses []kv.MemberStatus) bool {
 		return len(statuses[leader].Shards) > 0 && statuses[leader].Shards[0].IsOverQuota
 	})
 	g.requireVideos(records)
 	g.startAndWait(follower)
-	g.waitUntil(waitTimeout, "the alarm is cleared", func([]catalog.MemberStatus) bool { return g.readMetric(leader, "alarms")[0] == 0 })
+	g.waitUntil(waitTimeout, "the alarm is cleared", func([]kv.MemberStatus) bool { return g.readMetric(leader, "alarms")[0] == 0 })
 	g.commitVideos()
 }
 
 func TestShardListenersRequireClientCertificate(t *testing.T) {
 	t.Parallel()
 	g := startMemberGroup(t, 1, 1)
-	addresses, err := catalog.GetShardAddresses(g.identity.Members[0].Address, 0)
+	addresses, err := kv.GetShardAddresses(g.identity.Members[0].Address, 0)
 	require.NoError(t, err)
 	anonymous := g.identity.NewTLSConfig()
 	anonymous.GetClientCertificate = nil
@@ -204,12 +204,12 @@ func TestLeadershipReturnsToRestartedMember(t *testing.T) {
 	g := startMemberGroup(t, 3, 3)
 	stop := g.startWorkload()
 	g.kill(0)
-	g.waitUntil(waitTimeout, "the other members lead all shards", func(statuses []catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "the other members lead all shards", func(statuses []kv.MemberStatus) bool {
 		return countLedShards(statuses[1])+countLedShards(statuses[2]) == 3
 	})
 	g.startAndWait(0)
-	g.waitUntil(waitTimeout, "each member leads one shard", func(statuses []catalog.MemberStatus) bool {
-		return !slices.ContainsFunc(statuses, func(status catalog.MemberStatus) bool { return countLedShards(status) != 1 })
+	g.waitUntil(waitTimeout, "each member leads one shard", func(statuses []kv.MemberStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status kv.MemberStatus) bool { return countLedShards(status) != 1 })
 	})
 	result := stop()
 	require.Zero(t, result.unavailableCount)

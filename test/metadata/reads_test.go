@@ -15,8 +15,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -57,7 +58,7 @@ func TestIsolatedFollowerAnswersNoStaleRead(t *testing.T) {
 	defer cancel()
 	_, err = catalogtest.Open(t, isolated).GetVideo(ctx, "absent")
 	require.Error(t, err)
-	require.NotErrorIs(t, err, catalog.ErrNotFound)
+	require.NotErrorIs(t, err, kv.ErrNotFound)
 	network.isolate(-1)
 	requireCount(2)
 }
@@ -92,10 +93,10 @@ func TestMemberIsReadyOnlyAfterCatchingUp(t *testing.T) {
 	g.kill(returning)
 	network.isolate(returning)
 	g.start(returning)
-	g.waitUntil(waitTimeout, "the member runs on its copy", func(statuses []catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "the member runs on its copy", func(statuses []kv.MemberStatus) bool {
 		return statuses[returning].Err == nil && statuses[returning].Shards[0].Detail == "no leader"
 	})
-	require.NoError(t, g.client.LoadRecords(t.Context(), func(yield func(*video.Record) bool) {
+	require.NoError(t, backup.LoadRecords(t.Context(), g.client, func(yield func(*video.Record) bool) {
 		for index := 0; index < 20_000 && yield(catalogtest.NewRecord(fmt.Sprint("clip-", index), 1)); index++ {
 		}
 	}))
@@ -134,7 +135,7 @@ func TestMemberAcceptsWritesAfterRaftSnapshot(t *testing.T) {
 	expectedIndex := g.getStatuses()[leader].Shards[0].AppliedIndex
 
 	network.isolate(-1)
-	g.waitUntil(waitTimeout, fmt.Sprint("the follower has applied index ", expectedIndex), func(statuses []catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, fmt.Sprint("the follower has applied index ", expectedIndex), func(statuses []kv.MemberStatus) bool {
 		return statuses[follower].Err == nil && statuses[follower].Shards[0].AppliedIndex >= expectedIndex
 	})
 	_, err := pb.NewKVClient(g.connectToShard(follower, 0)).Put(t.Context(), write)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
@@ -41,19 +41,19 @@ func TestReplacedMemberThatReturnsCompletesNoMajority(t *testing.T) {
 	// An election resets the leader's match index. With that of the replacement, the old process would panic instead of voting.
 	for _, paused := range []int{0, 1} {
 		g.sendSignal(syscall.SIGSTOP, paused)
-		g.waitUntil(waitTimeout, "the other member has no leader", func(statuses []catalog.MemberStatus) bool {
+		g.waitUntil(waitTimeout, "the other member has no leader", func(statuses []kv.MemberStatus) bool {
 			return statuses[1-paused].Err == nil && statuses[1-paused].Shards[0].Detail == "no leader"
 		})
 		g.sendSignal(syscall.SIGCONT, paused)
 		g.requireVideos(records)
 	}
 	old.sendSignal(syscall.SIGCONT, 2)
-	old.waitUntil(waitTimeout, "the old process runs on a copy", func(statuses []catalog.MemberStatus) bool {
+	old.waitUntil(waitTimeout, "the old process runs on a copy", func(statuses []kv.MemberStatus) bool {
 		return statuses[2].Err == nil && statuses[2].Shards[0].DatabaseBytes > 0
 	})
 	for _, paused := range []int{0, 1} {
 		g.sendSignal(syscall.SIGSTOP, paused)
-		g.waitUntil(waitTimeout, "the member is paused", func(statuses []catalog.MemberStatus) bool { return statuses[paused].Err != nil })
+		g.waitUntil(waitTimeout, "the member is paused", func(statuses []kv.MemberStatus) bool { return statuses[paused].Err != nil })
 		g.requireUnavailable()
 		g.sendSignal(syscall.SIGCONT, paused)
 		g.requireVideos(records)
@@ -63,7 +63,7 @@ func TestReplacedMemberThatReturnsCompletesNoMajority(t *testing.T) {
 	g.sendSignal(syscall.SIGCONT, 2)
 	old.kill(2)
 	old.start(2)
-	old.waitUntil(waitTimeout, "the restarted old process gets no copy", func(statuses []catalog.MemberStatus) bool {
+	old.waitUntil(waitTimeout, "the restarted old process gets no copy", func(statuses []kv.MemberStatus) bool {
 		return statuses[2].Err == nil && strings.Contains(statuses[2].Shards[0].Detail, "replaced")
 	})
 }
@@ -77,7 +77,7 @@ func TestInitializedReplacementsCompleteNoMajority(t *testing.T) {
 	g.emptyDisk(0, 1)
 	g.initialize(0, 1)
 	g.start(g.listAll()...)
-	g.waitUntil(waitTimeout, "member 2 has started", func(statuses []catalog.MemberStatus) bool {
+	g.waitUntil(waitTimeout, "member 2 has started", func(statuses []kv.MemberStatus) bool {
 		return statuses[2].Err == nil && statuses[2].Shards[0].Started
 	})
 	g.requireUnavailable()
@@ -92,7 +92,7 @@ func TestForcedRecoveryFromMemberThatStartedEmpty(t *testing.T) {
 		g.kill(lost...)
 		g.emptyDisk(lost...)
 		g.start(lost[0])
-		g.waitUntil(waitTimeout, "the replacement answers, and no member has a leader", func(statuses []catalog.MemberStatus) bool {
+		g.waitUntil(waitTimeout, "the replacement answers, and no member has a leader", func(statuses []kv.MemberStatus) bool {
 			survivor := statuses[3-lost[0]-lost[1]]
 			return statuses[lost[0]].Err == nil && survivor.Err == nil && !survivor.IsServing()
 		})
@@ -128,7 +128,7 @@ func TestMemberRewritesDamagedIncarnationFile(t *testing.T) {
 		g.kill(0)
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		g.startAndWait(0)
-		g.waitUntil(waitTimeout, "the file is rewritten", func([]catalog.MemberStatus) bool {
+		g.waitUntil(waitTimeout, "the file is rewritten", func([]kv.MemberStatus) bool {
 			actual, err := os.ReadFile(path)
 			return err == nil && string(actual) == "0\n"
 		})

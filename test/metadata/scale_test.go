@@ -22,8 +22,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -79,7 +81,7 @@ func addReplicas(record *video.Record) {
 	for index, ranges := range [][]video.ObjectRange{head, {{First: 129, Count: 16}}, {{First: 145, Count: 40}}} {
 		placement.Extras = append(placement.Extras, video.NewReplica(record.Homes[index].Node, video.CopyID(1<<31+index), ranges...))
 	}
-	record.ReplicaSection = catalog.EncodeReplicaSection(placement)
+	record.ReplicaSection = schema.EncodeReplicaSection(placement)
 }
 
 func isOnLostServer(record *video.Record) bool {
@@ -131,7 +133,7 @@ func connectToMemberGroup(b *testing.B) *memberGroup {
 
 func (g *memberGroup) loadRecords() {
 	startedAt := time.Now()
-	require.NoError(g.t, g.client.LoadRecords(g.t.Context(), func(yield func(*video.Record) bool) {
+	require.NoError(g.t, backup.LoadRecords(g.t.Context(), g.client, func(yield func(*video.Record) bool) {
 		for index := 0; index < *scaleRecords && yield(newScaleRecord(index)); index++ {
 		}
 	}))
@@ -233,15 +235,15 @@ func (g *memberGroup) writeBackup() {
 // for the operator to restart any member.
 func (g *memberGroup) restartBusiestMember(signal syscall.Signal) {
 	if *scaleCredentials == "" {
-		busiest := slices.MaxFunc(g.getStatuses(), func(a, b catalog.MemberStatus) int { return countLedShards(a) - countLedShards(b) })
+		busiest := slices.MaxFunc(g.getStatuses(), func(a, b kv.MemberStatus) int { return countLedShards(a) - countLedShards(b) })
 		index := slices.IndexFunc(g.identity.Members, func(member credentials.Member) bool { return member.Name == busiest.Name })
 		g.sendSignal(signal, index)
 		require.Equal(g.t, signal == syscall.SIGKILL, g.processes[index].Wait() != nil)
 		g.start(index)
 	} else {
 		fmt.Printf("  waiting for a member to be %s and started again\n", signal)
-		g.waitUntil(operationTimeout, "a member stops", func(statuses []catalog.MemberStatus) bool {
-			return slices.ContainsFunc(statuses, func(status catalog.MemberStatus) bool { return status.Err != nil })
+		g.waitUntil(operationTimeout, "a member stops", func(statuses []kv.MemberStatus) bool {
+			return slices.ContainsFunc(statuses, func(status kv.MemberStatus) bool { return status.Err != nil })
 		})
 	}
 	startedAt := time.Now()
@@ -250,7 +252,7 @@ func (g *memberGroup) restartBusiestMember(signal syscall.Signal) {
 	time.Sleep(*scaleSteady / 10) // clients and leadership return to it
 }
 
-func countLedShards(status catalog.MemberStatus) (count int) {
+func countLedShards(status kv.MemberStatus) (count int) {
 	for _, shard := range status.Shards {
 		if shard.IsLeader {
 			count++

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
@@ -21,7 +22,7 @@ func TestScanAndListingMatchModel(t *testing.T) {
 	t.Parallel()
 	g, ctx, random := startMemberGroup(t, 1, 1), t.Context(), rand.New(rand.NewPCG(1, 0))
 	current, replaced := map[string]video.Version{}, map[string][]video.Version{}
-	require.NoError(t, g.client.LoadRecords(ctx, func(yield func(*video.Record) bool) {
+	require.NoError(t, backup.LoadRecords(ctx, g.client, func(yield func(*video.Record) bool) {
 		for index := range 2000 { // several chunks
 			record := catalogtest.NewRecord(fmt.Sprint("clip-", index), video.NodeID(1+random.IntN(60)))
 			if current[record.ID] = record.Version; !yield(record) {
@@ -87,7 +88,7 @@ func TestScanDuringOverwritesAndCompactions(t *testing.T) {
 	g.flags = []string{"--compaction-interval", "2s"}
 	g.startAndWait(0)
 	const videoCount = 5000
-	require.NoError(t, g.client.LoadRecords(t.Context(), func(yield func(*video.Record) bool) {
+	require.NoError(t, backup.LoadRecords(t.Context(), g.client, func(yield func(*video.Record) bool) {
 		for index := 0; index < videoCount && yield(catalogtest.NewRecord(fmt.Sprint("clip-", index), 1)); index++ {
 		}
 	}))

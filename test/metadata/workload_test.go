@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // commitVideos commits enough new videos to reach every shard.
@@ -57,7 +57,7 @@ func (g *memberGroup) startWorkload() (stop func() workloadResult) {
 	record := func(err error, onSuccess func()) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if errors.Is(err, catalog.ErrUnavailable) {
+		if errors.Is(err, kv.ErrUnavailable) {
 			result.unavailableCount++
 		} else if assert.NoError(g.t, err) {
 			onSuccess()

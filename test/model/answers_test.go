@@ -7,6 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -31,7 +32,7 @@ func (s *simulation) checkAllAnswers(gatewayIndex int) {
 
 // isAnswer accepts a refusal only during a recovery, or if a write or an expiry cannot store its markers.
 func (c client) isAnswer(err error) bool {
-	if err == nil || errors.Is(err, catalog.ErrNotFound) {
+	if err == nil || errors.Is(err, kv.ErrNotFound) {
 		return true
 	}
 	if !c.mayRefuse(err, c.model) {
@@ -45,7 +46,7 @@ func (s *simulation) mayRefuse(err error, models ...*videoModel) bool {
 	if errors.Is(err, catalog.ErrTooFewMarkers) && len(s.fleet.listNodes(false)) > video.ParityFragments && slices.ContainsFunc(models, mayHavePendingWrite) {
 		return true
 	}
-	return errors.Is(err, catalog.ErrUnavailable) && s.availableAt.IsZero()
+	return errors.Is(err, kv.ErrUnavailable) && s.availableAt.IsZero()
 }
 
 func (c client) checkAnswer(isRight func(*videoState) bool, format string, arguments ...any) {

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -101,7 +101,7 @@ func (s *simulation) compareFilesWithRecord(uploaded *uploadedVersion) error {
 	switch placement, err := s.gateways[0].catalog.GetVersion(s.t.Context(), uploaded.Reference()); {
 	case err == nil:
 		recorded = placement.ListCopies()
-	case !errors.Is(err, catalog.ErrNotFound):
+	case !errors.Is(err, kv.ErrNotFound):
 		return err
 	case uploaded.mayBeAmbiguous:
 		return nil

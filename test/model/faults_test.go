@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
@@ -166,9 +167,9 @@ func (s *simulation) applyPause(ctx context.Context) {
 }
 
 func (s *simulation) writeBackup(step) {
-	var backup bytes.Buffer
-	if _, err := s.gateways[0].catalog.WriteBackup(s.t.Context(), clusterID, &backup); err == nil {
-		s.backups = append(s.backups, backup.Bytes())
+	var archive bytes.Buffer
+	if _, err := backup.Write(s.t.Context(), s.gateways[0].catalog, clusterID, &archive); err == nil {
+		s.backups = append(s.backups, archive.Bytes())
 	} else if !s.mayRefuse(err, slices.Collect(maps.Values(s.videos))...) {
 		s.reportViolation("failed request: backup: %v", err)
 	}
@@ -220,7 +221,7 @@ func (s *simulation) restoreBackup(current step) {
 		return
 	}
 	s.restartWithEmptyCatalog(2-current.number%2, func(store *catalog.Catalog) error {
-		_, err := store.RestoreBackup(s.t.Context(), clusterID, bytes.NewReader(s.backups[current.number/2%len(s.backups)]))
+		_, err := backup.Restore(s.t.Context(), store, clusterID, bytes.NewReader(s.backups[current.number/2%len(s.backups)]))
 		return err
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // openVersions stands for a versions.Table without manifests.
@@ -24,14 +24,14 @@ func (c client) isVersionRemoved(reference video.Reference) (bool, error) {
 		return false, nil
 	}
 	lookupStartedAt, err := time.Now(), c.takedowns.CheckRemovals(reference)
-	if !errors.Is(err, catalog.ErrNotFound) {
+	if !errors.Is(err, kv.ErrNotFound) {
 		_, err = c.catalog.GetVersion(c.ctx, reference)
 	}
 	if err == nil {
 		c.openVersions.references.Store(reference, nil)
 		err = c.takedowns.Track(reference, lookupStartedAt)
 	}
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return true, nil
 	}
 	return false, err

@@ -13,7 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -110,7 +110,7 @@ func (s *simulation) startStorageNodes(nodes ...*storageNode) {
 	for _, node := range nodes {
 		p := s.newProcess(node.Name, cluster.RoleStorage)
 		registration, fence, err := store.RegisterNode(p.ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address, ID: node.id})
-		if errors.Is(err, catalog.ErrUnavailable) && s.availableAt.IsZero() { // checkConvergence tries again.
+		if errors.Is(err, kv.ErrUnavailable) && s.availableAt.IsZero() { // checkConvergence tries again.
 			p.stop()
 			continue
 		} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 var hiddenFiles = [...]string{"thumbnails/0000.jpg", "thumbnails/0001.jpg", "thumbnails/0002.jpg"}
@@ -55,7 +56,7 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 		switch err = send(); {
 		case err == nil:
 			return outcomeApplied
-		case errors.Is(err, catalog.ErrUnavailable), c.ctx.Err() != nil:
+		case errors.Is(err, kv.ErrUnavailable), c.ctx.Err() != nil:
 			return outcomeUnknown
 		}
 		return outcomeRejected
@@ -63,9 +64,9 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 	c.logEvent("%s: %s of %s: %v", c.Name, description, c.model.id, err)
 	switch {
 	case err == nil, c.ctx.Err() != nil:
-	case errors.Is(err, catalog.ErrNotFound), errors.Is(err, video.ErrPreconditionFailed):
+	case errors.Is(err, kv.ErrNotFound), errors.Is(err, video.ErrPreconditionFailed):
 		c.checkAnswer(isRejected, "the %s was rejected: %v", description, err)
-	case errors.Is(err, catalog.ErrUnavailable) && (len(c.fleet.listNodes(false)) > video.ParityFragments || !c.lostAt.Before(sentAt)):
+	case errors.Is(err, kv.ErrUnavailable) && (len(c.fleet.listNodes(false)) > video.ParityFragments || !c.lostAt.Before(sentAt)):
 	default:
 		c.isAnswer(err)
 	}
@@ -176,7 +177,7 @@ func (c client) deleteVideo(step) {
 		index = state.getCurrent() // sendTakedown checks that every state has it.
 	}
 	c.sendTakedown("delete", index, func(state *videoState) { state.deleteVersions(versionCount) }, func() error {
-		if err := c.catalog.DeleteVideo(c.ctx, c.model.id); !errors.Is(err, catalog.ErrNotFound) {
+		if err := c.catalog.DeleteVideo(c.ctx, c.model.id); !errors.Is(err, kv.ErrNotFound) {
 			return err
 		}
 		return nil // The API answers 204.

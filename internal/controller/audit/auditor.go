@@ -21,6 +21,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -53,7 +54,7 @@ type Report struct {
 	UnauditedNodeCount, UnknownCopyCount int
 	countedSessions                      map[video.NodeID]uint64
 	// AuditTimes has the last scan of this term at which each node was up with all its disks, and had no file of a version with a tombstone.
-	AuditTimes catalog.AuditTimes
+	AuditTimes registry.AuditTimes
 }
 
 // HasUncountedNodes reports whether a running node may lack files that no scan has counted as missing.
@@ -232,7 +233,7 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 	a.config.Collector.DeleteCopies(ctx, scan.deletedCopies)
 	a.abortOverdueUploads(ctx, scan.overdueUploads)
 
-	report, isReconciled := &Report{Drains: scan.drains, countedSessions: map[video.NodeID]uint64{}, AuditTimes: catalog.AuditTimes{}}, true
+	report, isReconciled := &Report{Drains: scan.drains, countedSessions: map[video.NodeID]uint64{}, AuditTimes: registry.AuditTimes{}}, true
 	a.isOutstanding, a.hasUnknownFiles = len(scan.drains) > 0, false
 	for _, server := range view.Registered {
 		state := a.states[server.ID]

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // DrainProgress counts what still refers to a node that is being drained.
@@ -40,7 +41,7 @@ type catalogScan struct {
 }
 
 func (s *catalogScan) run(ctx context.Context) error {
-	ctx = catalog.SkipUndecodableKeys(ctx, s.countUndecodableKey)
+	ctx = schema.SkipUndecodableKeys(ctx, s.countUndecodableKey)
 	err := loop.ForEachShard(s.catalog.ShardCount(), func(shardIndex int) error { return s.scanShard(ctx, shardIndex) })
 	if err == nil && s.isFull && s.comparison.hasUnknownEntries() {
 		err = loop.ForEachShard(s.catalog.ShardCount(), func(shardIndex int) error { return s.scanTombstones(ctx, shardIndex) })
@@ -49,7 +50,7 @@ func (s *catalogScan) run(ctx context.Context) error {
 }
 
 // countUndecodableKey keeps every drain from finishing, because the key may refer to its node.
-func (s *catalogScan) countUndecodableKey(*catalog.DecodeError) {
+func (s *catalogScan) countUndecodableKey(*schema.DecodeError) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, drain := range s.drains {

@@ -22,6 +22,8 @@ import (
 	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -51,7 +53,7 @@ type Config struct {
 	DeletedCopies      prometheus.Counter
 	TombstoneRetention time.Duration
 	// GetAuditTimes, unless nil, makes tombstones and deletions expire only once every storage node has been audited after their retention.
-	GetAuditTimes func() catalog.AuditTimes
+	GetAuditTimes func() registry.AuditTimes
 }
 
 // Collector is safe for concurrent use.
@@ -124,7 +126,7 @@ func (c *Collector) runCollection(ctx context.Context, shardIndex int) {
 
 // finishDeletes also runs while deletion is suspended, because it ends streams that a user has taken down.
 func (c *Collector) finishDeletes(ctx context.Context, shardIndex int) {
-	if err := c.config.Catalog.FinishDeletes(ctx, shardIndex); !errors.Is(err, catalog.ErrRebuilding) {
+	if err := c.config.Catalog.FinishDeletes(ctx, shardIndex); !errors.Is(err, registry.ErrRebuilding) {
 		loop.LogFailure(ctx, c.config.Logger, "finishing deletes", err)
 	}
 }
@@ -154,7 +156,7 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	aborts.SetLimit(loop.ConcurrentCalls)
 	err = c.config.Catalog.ScanCopyIntents(ctx, shardIndex, func(intent catalog.CopyIntent) error {
 		if !c.config.IsCopyActive(intent) {
-			aborts.Go(func() error { return catalog.SkipDecodeError(ctx, c.config.Catalog.AbortCopy(ctx, intent)) })
+			aborts.Go(func() error { return schema.SkipDecodeError(ctx, c.config.Catalog.AbortCopy(ctx, intent)) })
 		}
 		return nil
 	})
@@ -168,14 +170,14 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	}
 	err = c.config.Catalog.ScanDueRetirements(ctx, shardIndex, c.config.Catalog.Now(), func(retirement catalog.StoredRetirement) (err error) {
 		if due = append(due, retirement); len(due) == retirementBatchSize {
-			err, due = catalog.ProcessDecodableItems(ctx, due, deleteBatch), nil
+			err, due = schema.ProcessDecodableItems(ctx, due, deleteBatch), nil
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return catalog.ProcessDecodableItems(ctx, due, deleteBatch)
+	return schema.ProcessDecodableItems(ctx, due, deleteBatch)
 }
 
 // deleteRetired deletes the copies, and completes the retirements that need no further attempt.

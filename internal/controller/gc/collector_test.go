@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -232,7 +233,7 @@ func TestInterruptedDeleteIsFinishedAndSparesLaterUploads(t *testing.T) {
 			}
 			return ctx.Err() != nil
 		}))
-		require.ErrorIs(f, f.catalog.DeleteVideo(ctx, "pilot"), catalog.ErrUnavailable)
+		require.ErrorIs(f, f.catalog.DeleteVideo(ctx, "pilot"), kv.ErrUnavailable)
 		later, _ := f.uploadVideo("pilot"), f.uploadVideo("pilot")
 		_, _, err := f.catalog.RollBack(f.Context(), leftOver.Reference(), video.Precondition{}, retention)
 		require.ErrorContains(f, err, "was deleted")

@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -74,7 +75,7 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 				if errors.Is(err, catalog.ErrTooFewMarkers) {
 					hasFailedMarkers.Store(true)
 				}
-				return catalog.SkipDecodeError(ctx, err)
+				return schema.SkipDecodeError(ctx, err)
 			})
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 type pendingEdit struct {
@@ -52,7 +53,7 @@ func (m *Mover) commitEdits(ctx context.Context, reference video.Reference) {
 			isUrgent = isUrgent || pending.Kind == catalog.CommitExtra && !pending.Copy.IsReplica()
 		}
 		placement, results, err := m.config.Catalog.EditPlacement(ctx, reference, edits, m.config.MoveGrace)
-		if errors.Is(err, catalog.ErrNotFound) {
+		if errors.Is(err, kv.ErrNotFound) {
 			m.config.Observer.ForgetVersion(reference.Version)
 		}
 		if err == nil {

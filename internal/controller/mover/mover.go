@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -137,7 +138,7 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 	byteCount := job.Placement.EstimateCopyBytes(job.Target)
 	progress.finish(time.Now(), byteCount, err)
 	m.config.Observer.RecordCopy(job.Purpose, byteCount, err)
-	if err != nil && !errors.Is(err, catalog.ErrNotFound) && ctx.Err() == nil {
+	if err != nil && !errors.Is(err, kv.ErrNotFound) && ctx.Err() == nil {
 		m.config.Logger.Warn("copy failed", "purpose", job.Purpose, "video_id", job.Placement.ID, "copy", key.String(), "error", err)
 	}
 	return err
@@ -167,7 +168,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 	}
 	_, err = backoff.Retry(ctx, func() (*video.Placement, error) {
 		placement, err := m.applyEdit(ctx, reference, commit)
-		if err != nil && !errors.Is(err, catalog.ErrUnavailable) {
+		if err != nil && !errors.Is(err, kv.ErrUnavailable) {
 			err = backoff.Permanent(err)
 		}
 		return placement, err

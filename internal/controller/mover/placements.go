@@ -6,7 +6,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // Observer learns of the placements that a Mover reads or changes.
@@ -26,7 +27,7 @@ func (m *Mover) LoadVersion(ctx context.Context, reference video.Reference) (*vi
 	placement, err := m.config.Catalog.GetVersion(ctx, reference)
 	if err == nil {
 		m.config.Observer.SetPlacement(placement)
-	} else if errors.Is(err, catalog.ErrNotFound) {
+	} else if errors.Is(err, kv.ErrNotFound) {
 		m.config.Observer.ForgetVersion(reference.Version)
 	}
 	return placement, err
@@ -54,7 +55,7 @@ func (m *Mover) VisitPlacements(ctx context.Context, references []video.Referenc
 		referenceIndexes[shardIndex] = append(referenceIndexes[shardIndex], index)
 	}
 	return loop.ForEachShard(len(referenceIndexes), func(shardIndex int) error {
-		return catalog.ProcessDecodableItems(ctx, referenceIndexes[shardIndex], func(indexes []int) error {
+		return schema.ProcessDecodableItems(ctx, referenceIndexes[shardIndex], func(indexes []int) error {
 			batch := make([]video.Reference, len(indexes))
 			for offset, index := range indexes {
 				batch[offset] = references[index]

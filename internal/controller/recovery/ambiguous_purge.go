@@ -14,6 +14,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -71,7 +72,7 @@ func surveyNodes(ctx context.Context, client *http.Client, registered, sources [
 	if err := joinFailures(failures); err != nil {
 		return nil, err
 	}
-	pass.coverage = measureCoverage(&catalog.RebuildState{}, slices.Collect(maps.Values(pass.nodes.byID)), nil, pass.surveys)
+	pass.coverage = measureCoverage(&registry.RebuildState{}, slices.Collect(maps.Values(pass.nodes.byID)), nil, pass.surveys)
 	return pass, nil
 }
 

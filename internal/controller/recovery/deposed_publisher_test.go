@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/election"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
@@ -21,6 +21,6 @@ func TestDeposedPublisherRemovesNoLaterNodeFromTheRoster(t *testing.T) {
 		require.Contains(f, slices.Collect(maps.Values(markerlog.New(f.nodes[1].directory).ReadRoster().Names)), "added")
 		err := deposed.publish(f.Context(), deposed.Fleet.GetView())
 		require.Contains(f, slices.Collect(maps.Values(markerlog.New(f.nodes[1].directory).ReadRoster().Names)), "added")
-		require.ErrorIs(f, err, catalog.ErrDeposed)
+		require.ErrorIs(f, err, election.ErrDeposed)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -26,7 +27,7 @@ func (f *fixture) recoverWithoutNodes(first, last video.NodeID) {
 // describeVideo returns the current version and its public files.
 func (f *fixture) describeVideo(id string) string {
 	placement, err := f.catalog.GetVideo(f.Context(), id)
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return "absent"
 	}
 	require.NoError(f, err)

@@ -19,8 +19,11 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -162,19 +165,19 @@ func (f *fixture) publishMarkers() {
 }
 
 func (f *fixture) writeBackup() []byte {
-	var backup bytes.Buffer
-	_, err := f.catalog.WriteBackup(f.Context(), "cluster", &backup)
+	var archive bytes.Buffer
+	_, err := backup.Write(f.Context(), f.catalog, "cluster", &archive)
 	require.NoError(f, err)
-	return backup.Bytes()
+	return archive.Bytes()
 }
 
 // replaceCatalog restores backup, which may be nil, into two shards. The nodes that are up register.
-func (f *fixture) replaceCatalog(backup []byte) {
+func (f *fixture) replaceCatalog(archive []byte) {
 	synctest.Wait()
-	if f.catalog = memoryetcd.Start(f.T, 2).Connect(); backup == nil {
+	if f.catalog = memoryetcd.Start(f.T, 2).Connect(); archive == nil {
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
 	} else {
-		_, err := f.catalog.RestoreBackup(f.Context(), "cluster", bytes.NewReader(backup))
+		_, err := backup.Restore(f.Context(), f.catalog, "cluster", bytes.NewReader(archive))
 		require.NoError(f, err)
 	}
 	f.registerNodes()
@@ -206,12 +209,12 @@ func (f *fixture) runRebuilder() *api.RebuildStatus {
 	if fence, err := f.catalog.GetFence(f.Context()); err == nil && fence.Incarnation > rebuilder.Catalog.Fence.Incarnation {
 		return f.runRebuilder() // The term has ended itself.
 	}
-	require.Equal(f, rebuilder.GetStatus() != nil, errors.Is(f.catalog.CheckComplete(f.Context()), catalog.ErrRebuilding))
+	require.Equal(f, rebuilder.GetStatus() != nil, errors.Is(f.catalog.CheckComplete(f.Context()), registry.ErrRebuilding))
 	return rebuilder.GetStatus()
 }
 
-func (f *fixture) recoverCatalog(backup []byte) {
-	f.replaceCatalog(backup)
+func (f *fixture) recoverCatalog(archive []byte) {
+	f.replaceCatalog(archive)
 	require.Nil(f, f.runRebuilder())
 }
 
@@ -227,7 +230,7 @@ func (f *fixture) requireCurrent(expected *video.Record) *video.Placement {
 func (f *fixture) requireRevoked(record *video.Record) {
 	f.Helper()
 	_, err := f.catalog.GetVideoSince(f.Context(), record.ID, record.CreatedAt)
-	require.ErrorIs(f, err, catalog.ErrNotFound)
+	require.ErrorIs(f, err, kv.ErrNotFound)
 }
 
 func (f *fixture) setPatterns(record *video.Record, patterns ...string) {

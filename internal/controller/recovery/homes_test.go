@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -75,7 +76,7 @@ func TestRebuildReferencesNoCopyThatMayBeDeleted(t *testing.T) {
 		intended, unreferenced := f.moveFragment(record, 1, 14, true), f.moveFragment(record, 2, 15, true)
 		require.NoError(f, applyEdit(catalog.BeginCopy, intended))
 		require.NoError(f, f.catalog.BeginIncarnation(ctx))
-		require.ErrorIs(f, applyEdit(catalog.RetireUnreferenced, unreferenced), catalog.ErrRebuilding)
+		require.ErrorIs(f, applyEdit(catalog.RetireUnreferenced, unreferenced), registry.ErrRebuilding)
 		require.Nil(f, f.runRebuilder())
 		require.ErrorIs(f, applyEdit(catalog.RetireUnreferenced, unreferenced), catalog.ErrEditConflict)
 		require.NoError(f, f.electController().AbortCopy(ctx, catalog.CopyIntent{Reference: record.Reference(), Copy: intended}))

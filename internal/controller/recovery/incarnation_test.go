@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/backup"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -73,7 +75,7 @@ func TestRebuildAwaitsTheNodesThatAnInterruptedForcedRecoveryLacks(t *testing.T)
 			publisher := &Publisher{Catalog: f.catalog, Fleet: f.pollFleet()}
 			publishErr, readErr = publisher.publish(f.Context(), publisher.Fleet.GetView()), f.catalog.CheckComplete(f.Context())
 		})
-		require.ErrorIs(f, publishErr, catalog.ErrRebuilding)
+		require.ErrorIs(f, publishErr, registry.ErrRebuilding)
 		require.ErrorContains(f, readErr, "repeat vodstore catalog restore or recover")
 	})
 }
@@ -101,7 +103,7 @@ func TestControllerFinishesAnInterruptedRebuildCommand(t *testing.T) {
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
 		f.registerNodes()
 		for _, id := range ids {
-			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), id), catalog.ErrNotFound)
+			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), id), kv.ErrNotFound)
 		}
 		require.Nil(f, f.runRebuilder())
 		for _, id := range ids {
@@ -144,12 +146,12 @@ func TestIntactNodeRegainsItsIDFromAnEmptyNode(t *testing.T) {
 func TestPublisherLeavesAReplacedCatalogEmpty(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
-		backup, publisher := f.writeBackup(), &Publisher{Fleet: f.pollFleet(), Logger: discardLogger}
+		archive, publisher := f.writeBackup(), &Publisher{Fleet: f.pollFleet(), Logger: discardLogger}
 		view := publisher.Fleet.GetView()
 		f.startEmptyCatalog()
 		publisher.Catalog = f.catalog
 		require.NoError(f, publisher.updateRoster(f.Context(), view))
-		_, err := f.catalog.RestoreBackup(f.Context(), "cluster", bytes.NewReader(backup))
+		_, err := backup.Restore(f.Context(), f.catalog, "cluster", bytes.NewReader(archive))
 		require.NoError(f, err)
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -33,7 +34,7 @@ type rebuildPass struct {
 	surveys     map[video.NodeID]*nodeSurvey
 	coverage    *coverage
 	sender      *markerSender
-	updateState func(context.Context, func(*catalog.RebuildState)) error
+	updateState func(context.Context, func(*registry.RebuildState)) error
 	// hasFailed has the nodes whose presence checks are not worth another timeout.
 	hasFailed sync.Map
 	// isFullyRead has the nodes that had all their disks at the start of the pass.
@@ -73,7 +74,7 @@ func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount in
 			if err := writeBack.finish(ctx); err != nil && (hasLostNodes && len(p.sender.failures) > 0 || !hasLostNodes && len(discarded) > 0) {
 				return err
 			}
-			return p.updateState(ctx, func(state *catalog.RebuildState) {
+			return p.updateState(ctx, func(state *registry.RebuildState) {
 				state.AppliedPartitionCount, state.DiscardedLogs = partition+1, state.DiscardedLogs.Merge(discarded)
 			})
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 type copyPresence int
@@ -259,7 +260,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 	}
 	hasNewPlacement := homes != record.Homes
 	if extras := p.listRemainingExtras(merged, stored.Extras); len(extras) < len(stored.Extras) {
-		record.ReplicaSection, hasNewPlacement = catalog.EncodeReplicaSection(&video.Placement{Extras: extras, Runs: stored.Runs}), true
+		record.ReplicaSection, hasNewPlacement = schema.EncodeReplicaSection(&video.Placement{Extras: extras, Runs: stored.Runs}), true
 		setEntry(&recovery.Extras, merged.version, extras)
 	}
 	if hasNewRole || hasNewPlacement || record.Generation != stored.Generation {

@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -50,7 +51,7 @@ func (p *Publisher) Run(ctx context.Context) {
 		if !p.pacer.HasWaited(loop.UrgentFactor) {
 			return
 		}
-		if err := p.publish(ctx, p.Fleet.GetView()); !errors.Is(err, catalog.ErrRebuilding) {
+		if err := p.publish(ctx, p.Fleet.GetView()); !errors.Is(err, registry.ErrRebuilding) {
 			loop.LogFailure(ctx, p.Logger, "publishing markers", err)
 		}
 	})

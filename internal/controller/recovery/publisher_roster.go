@@ -10,7 +10,9 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/election"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -46,7 +48,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	if err != nil {
 		return err
 	} else if state.IsIncomplete {
-		return catalog.ErrRebuilding
+		return registry.ErrRebuilding
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
 	roster.RebuiltIncarnation = &fence.Incarnation
@@ -76,7 +78,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		if fence, err := p.Catalog.GetFence(ctx); err != nil {
 			return err
 		} else if p.Fleet.GetFence().Precedes(fence) {
-			return catalog.ErrDeposed
+			return election.ErrDeposed
 		}
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
 	}
@@ -85,7 +87,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 
 // raiseRosterLimit includes the new nodes once a rebuild or a gateway that reads only the earlier ones would learn of them.
 func (p *Publisher) raiseRosterLimit(ctx context.Context, view *health.View) error {
-	limit, next := p.Catalog.GetRosterLimit(), catalog.RosterLimit(p.roster.LastNodeID)
+	limit, next := p.Catalog.GetRosterLimit(), registry.RosterLimit(p.roster.LastNodeID)
 	if next <= limit || len(p.roster.Names) < video.TotalFragments {
 		return nil
 	}
@@ -101,7 +103,7 @@ func (p *Publisher) hasRoster(id video.NodeID) bool {
 }
 
 // hasRosterQuorum reports whether every rebuild would read the current roster.
-func (p *Publisher) hasRosterQuorum(view *health.View, limit catalog.RosterLimit) bool {
+func (p *Publisher) hasRosterQuorum(view *health.View, limit registry.RosterLimit) bool {
 	includedCount, informedCount := 0, 0
 	for id := range p.roster.Names {
 		if !limit.Includes(id) || view.Get(id).IsUnlisted {
@@ -131,7 +133,7 @@ func (p *Publisher) confirmListedNodes(ctx context.Context, view *health.View) e
 			}
 			return nil
 		})
-		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		if err != nil && !errors.Is(err, kv.ErrNotFound) {
 			return err
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -64,15 +66,15 @@ func (r *Rebuilder) Run(ctx context.Context, onComplete func()) {
 // GetStatus returns nil unless a rebuild is in progress.
 func (r *Rebuilder) GetStatus() *api.RebuildStatus { return r.status.Load() }
 
-func (r *Rebuilder) setStatus(state *catalog.RebuildState) {
+func (r *Rebuilder) setStatus(state *registry.RebuildState) {
 	r.status.Store(&api.RebuildStatus{
 		Running: state.IsRunning, AwaitedNodes: state.ListAwaitedNodes(), AppliedFraction: float64(state.AppliedPartitionCount) / float64(max(1, state.PartitionCount)),
 	})
 }
 
-func (r *Rebuilder) updateState(ctx context.Context, edit func(*catalog.RebuildState)) error {
-	var updated *catalog.RebuildState
-	err := r.Catalog.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+func (r *Rebuilder) updateState(ctx context.Context, edit func(*registry.RebuildState)) error {
+	var updated *registry.RebuildState
+	err := r.Catalog.UpdateRebuildState(ctx, func(state *registry.RebuildState) {
 		edit(state)
 		updated = state
 	})
@@ -111,7 +113,7 @@ func (r *Rebuilder) updateSurveys(ctx context.Context, view *health.View) nodeSe
 }
 
 // advanceRebuild records which nodes are unread. If they are few enough, it runs the rest of the pass.
-func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildState) error {
+func (r *Rebuilder) advanceRebuild(ctx context.Context, state *registry.RebuildState) error {
 	if err := r.Catalog.ResumeIncarnation(ctx, state); err != nil {
 		return err
 	}
@@ -153,7 +155,7 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if state.AppliedPartitionCount == 0 {
 		state.PartitionCount = countPartitions(covered.surveys, r.Catalog.ShardCount())
 	}
-	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
+	err = r.updateState(ctx, func(stored *registry.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
 		if isRunning {
 			stored.RetiringNodes = covered.retiring
@@ -166,7 +168,7 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	sender := &markerSender{fleet: r.Fleet, timeout: callTimeout}
 	pass, startedAt := &rebuildPass{catalog: r.Catalog, sender: sender, nodes: nodes, surveys: covered.surveys, coverage: covered, updateState: r.updateState}, time.Now()
 	// Markers replace these keys, as they do in a rebuild without a backup.
-	passContext := catalog.SkipUndecodableKeys(ctx, func(failure *catalog.DecodeError) {
+	passContext := schema.SkipUndecodableKeys(ctx, func(failure *schema.DecodeError) {
 		r.Logger.Error("rebuilding without a catalog key that cannot be decoded", "error", failure)
 	})
 	err = pass.run(passContext, state.AppliedPartitionCount, state.PartitionCount)
@@ -273,7 +275,7 @@ func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error 
 	if hasQuorum, err := r.sendRosters(ctx, covered, roster); !hasQuorum || len(roster.Names) < video.TotalFragments {
 		return err
 	}
-	return r.Catalog.SetRosterLimit(ctx, catalog.RosterLimit(roster.LastNodeID))
+	return r.Catalog.SetRosterLimit(ctx, registry.RosterLimit(roster.LastNodeID))
 }
 
 func (c *coverage) newRoster(discardedLogs cluster.DiscardedLogs, rebuiltIncarnation uint64) cluster.Roster {

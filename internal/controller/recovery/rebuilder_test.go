@@ -10,14 +10,17 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 func TestCatalogRefusesClientsUntilAtMostFourNodesAreUnread(t *testing.T) {
 	t.Parallel()
-	for name, prepare := range map[string]func(*fixture) (backup []byte){
+	for name, prepare := range map[string]func(*fixture) (archive []byte){
 		"backup":                 (*fixture).writeBackup,
 		"roster":                 func(f *fixture) []byte { f.publishMarkers(); return nil },
 		"records in v0.5.0 logs": func(f *fixture) []byte { f.uploadVideo("overlapping", 2, 0); return nil },
@@ -26,21 +29,21 @@ func TestCatalogRefusesClientsUntilAtMostFourNodesAreUnread(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
 				ctx, first := f.Context(), f.uploadVideo("pilot", 2, 0)
 				f.uploadVideo("pilot", 14, 0)
-				backup := prepare(f)
+				archive := prepare(f)
 				_, _, err := f.catalog.RollBack(ctx, first.Reference(), video.Precondition{}, time.Hour)
 				require.NoError(f, err)
 				f.setDownNodes(2, 12)
-				f.replaceCatalog(backup)
+				f.replaceCatalog(archive)
 				require.Len(f, f.runRebuilder().AwaitedNodes, 11)
 
 				_, getErr := f.catalog.GetVideo(ctx, "pilot")
 				_, listErr := f.catalog.ListVideos(ctx, "", "", 10)
-				_, backupErr := f.catalog.WriteBackup(ctx, "cluster", io.Discard)
+				_, backupErr := backup.Write(ctx, f.catalog, "cluster", io.Discard)
 				for index, err := range []error{
 					getErr, listErr, backupErr, catalogtest.Commit(ctx, f.catalog, catalogtest.NewRecord("pilot", 14)),
 					f.catalog.PurgeVersions(ctx, *first), f.electController().ResumeDeletion(ctx, 0),
 				} {
-					require.ErrorIs(f, err, catalog.ErrRebuilding, "operation %d", index)
+					require.ErrorIs(f, err, registry.ErrRebuilding, "operation %d", index)
 				}
 
 				f.setDownNodes(2, 5)
@@ -79,7 +82,7 @@ func TestDeleteDuringARebuildCoversVersionsThatAreFoundLater(t *testing.T) {
 		record := f.uploadVideo("pilot", 1, time.Hour)
 		f.setDownNodes(1, 12)
 		f.replaceCatalog(nil)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 		f.setDownNodes(0, 0)
 		require.Nil(f, f.runRebuilder())
 		f.requireRevoked(record)
@@ -116,7 +119,7 @@ func TestTakedownsOutliveTheNodesThatRecordedThem(t *testing.T) {
 		hidden, deleted, purged := f.uploadVideo("hidden", 1, 0), f.uploadVideo("deleted", 1, 0), f.uploadVideo("purged", 1, 0)
 		f.uploadVideo("purged", 1, 0)
 		f.setPatterns(hidden, "poster.jpg")
-		backup := f.writeBackup()
+		archive := f.writeBackup()
 		f.setDownNodes(13, nodeCount)
 		f.setPatterns(hidden)
 		f.deleteVideo(deleted.ID)
@@ -127,7 +130,7 @@ func TestTakedownsOutliveTheNodesThatRecordedThem(t *testing.T) {
 			require.NoError(f, f.catalog.RemoveNode(f.Context(), node.Name, func(cluster.Node) error { return nil }))
 		}
 		f.publishMarkers()
-		f.recoverCatalog(backup)
+		f.recoverCatalog(archive)
 		require.Empty(f, f.getPatterns(hidden))
 		f.requireRevoked(deleted)
 		require.NotContains(f, f.listVersions(), purged.Reference())
@@ -138,13 +141,13 @@ func TestDeleteIsAcknowledgedOnlyWithFiveMarkers(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		record := f.uploadVideo("pilot", 1, 0)
-		backup := f.writeBackup()
+		archive := f.writeBackup()
 		f.setDownNodes(1, nodeCount-4)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrUnavailable)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrUnavailable)
 		f.setDownNodes(1, nodeCount-5)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 		f.setDownNodes(nodeCount-3, nodeCount)
-		f.recoverCatalog(backup)
+		f.recoverCatalog(archive)
 		f.requireRevoked(record)
 	})
 }
@@ -209,12 +212,12 @@ func TestRepeatedCommitMarksThePatternsThatItHasKept(t *testing.T) {
 func TestRebuildDropsTheRegistrationsOfNodesThatWereRemovedAfterTheBackup(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
-		backup := f.writeBackup()
+		archive := f.writeBackup()
 		f.removeNode(1)
 		f.removeNode(4)
 		f.publishMarkers()
 		f.setDownNodes(1, 2)
-		f.recoverCatalog(backup)
+		f.recoverCatalog(archive)
 		for name, expected := range map[string]cluster.Mode{"storage-1": "", "storage-2": cluster.ModeActive, "storage-3": cluster.ModeActive, "storage-4": cluster.ModeRetired} {
 			node, _ := f.catalog.GetNode(f.Context(), name)
 			require.Equal(f, expected, node.Mode, name)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
@@ -136,7 +137,7 @@ func TestNodeThatMissedARebuildDelaysTheExpiryOfDeletes(t *testing.T) {
 		publisher := &Publisher{}
 		f.runPublisher(publisher)
 		require.Equal(f, []string{"storage-1"}, publisher.ListAbsentNodes())
-		auditTimes := catalog.AuditTimes{}
+		auditTimes := registry.AuditTimes{}
 		for _, node := range f.registered[1:] {
 			auditTimes[node.ID] = 1000
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const unlistedNodeCount = 6
@@ -34,7 +35,7 @@ func TestUnlistedNodesAcknowledgeNoDeleteDuringARebuild(t *testing.T) {
 				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
 				f.setDownNodes(6, nodeCount)
 				f.registerNodes()
-				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 				f.recoverWithoutNodes(nodeCount+1, nodeCount+unlistedNodeCount)
 				f.requireRevoked(record)
 				require.EqualValues(f, nodeCount, f.catalog.GetRosterLimit(), "the catalog must open with a limit")

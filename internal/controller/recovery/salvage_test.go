@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func (f *fixture) listLostWrites() (salvage *Salvage, descriptions []string) {
@@ -113,7 +113,7 @@ func TestSalvageUndoesNoLaterWrite(t *testing.T) {
 		})
 		salvage, listed := f.listLostWrites()
 		require.Equal(f, []string{"deleted-later upload", "uploaded-later delete"}, listed)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "deleted-later"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "deleted-later"), kv.ErrNotFound)
 		later := f.uploadVideo("uploaded-later", 13, 0)
 		for _, write := range salvage.Writes {
 			_, err := salvage.ApplyWrites(f.Context(), write.ID, func(*LostWrite) bool { return true })

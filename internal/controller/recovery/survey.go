@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -135,7 +136,7 @@ func findRetiredNodes(stored cluster.RetiredNodes, surveys map[video.NodeID]*nod
 }
 
 // measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters, except retired.
-func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, retired cluster.RetiredNodes, surveys map[video.NodeID]*nodeSurvey) *coverage {
+func measureCoverage(state *registry.RebuildState, registered []cluster.Node, retired cluster.RetiredNodes, surveys map[video.NodeID]*nodeSurvey) *coverage {
 	surveys = maps.Clone(surveys)
 	maps.DeleteFunc(surveys, func(id video.NodeID, _ *nodeSurvey) bool {
 		return retired.Contains(id) || slices.Contains(state.RetiringNodes, id)

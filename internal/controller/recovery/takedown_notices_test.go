@@ -7,6 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestEventOfADeleteDuringARebuildSurvivesAnUploadAndASecondLoss(t *testing.T) {
@@ -18,7 +19,7 @@ func TestEventOfADeleteDuringARebuildSurvivesAnUploadAndASecondLoss(t *testing.T
 		f.replaceCatalog(nil)
 		f.attachGateway()
 		f.catalog.EnablePurgeNotices(catalog.PurgeDelay)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 		require.Nil(f, f.runRebuilder())
 		later := f.uploadVideo("pilot", 1, 0)
 		f.recoverCatalog(nil)

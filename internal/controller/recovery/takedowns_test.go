@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
@@ -28,7 +29,7 @@ func TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime(t *testing.T) {
 			f.uploadVideo(id, 1, time.Hour)
 			time.Sleep(time.Minute)
 			f.replaceCatalog(nil)
-			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), id), catalog.ErrNotFound)
+			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), id), kv.ErrNotFound)
 			for range 2 {
 				f.recoverWithoutNodes(0, 0)
 				require.Equal(f, "absent", f.describeVideo(id))
@@ -42,7 +43,7 @@ func TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime(t *testing.T) {
 
 func TestUnreadTakedownOfAHigherIncarnationDeletesNoLaterUpload(t *testing.T) {
 	t.Parallel()
-	for markedCount, expected := range map[video.NodeID]error{4: catalog.ErrTooFewMarkers, 5: catalog.ErrNotFound} {
+	for markedCount, expected := range map[video.NodeID]error{4: catalog.ErrTooFewMarkers, 5: kv.ErrNotFound} {
 		t.Run(fmt.Sprint(markedCount), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
 				f.publishMarkers()
@@ -68,7 +69,7 @@ func TestAppliedTakedownDeletesNoLaterUploadAfterTheLossOfAllRosters(t *testing.
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.replaceCatalog(nil)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 		require.Nil(f, f.runRebuilder())
 		later := f.uploadVideo("pilot", 1, 0)
 		for _, node := range f.nodes {
@@ -84,7 +85,7 @@ func (f *fixture) deleteDuringRebuildAfterClockStep() {
 	f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
 	f.uploadVideo("pilot", 10, time.Hour)
 	f.replaceCatalog(nil)
-	require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+	require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 }
 
 func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
@@ -110,7 +111,7 @@ func TestTakedownDeletesNoUploadAfterARebuildThatOnlyLostNodesKnow(t *testing.T)
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		f.replaceCatalog(nil)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 		f.setDownNodes(13, nodeCount)
 		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
 		require.Nil(f, f.runRebuilder())
@@ -135,7 +136,7 @@ func TestTakedownDeletesNoLaterUploadOfAnEarlierRelease(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
 				f.publishMarkers()
 				f.replaceCatalog(nil)
-				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 				require.Nil(f, f.runRebuilder())
 				later := f.uploadVideo("pilot", 1, 0)
 				synctest.Wait() // for the markers beyond the quorum
@@ -219,7 +220,7 @@ func TestDeleteBetweenTwoLossesSurvivesAClockStep(t *testing.T) {
 				f.setDownNodes(0, 0)
 				f.replaceCatalog(nil)
 				f.setUpNodes(markers.NewRing(f.registered).ListWitnesses("pilot")[:markers.MaxUnreadNodes+1])
-				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
 				f.recoverWithoutNodes(0, 0)
 				require.Equal(f, "absent", f.describeVideo("pilot"))
 				later := f.uploadVideo("pilot", 1, 0)

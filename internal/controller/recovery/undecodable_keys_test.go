@@ -9,19 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
 // restoreWithUndecodableKey restores backup, and replaces the value of key by an invalid one.
-func (f *fixture) restoreWithUndecodableKey(backup []byte, key string) {
-	f.restoreWithValue(backup, key, []byte("invalid"))
+func (f *fixture) restoreWithUndecodableKey(archive []byte, key string) {
+	f.restoreWithValue(archive, key, []byte("invalid"))
 }
 
-func (f *fixture) restoreWithValue(backup []byte, key string, value []byte) {
+func (f *fixture) restoreWithValue(archive []byte, key string, value []byte) {
 	store := memoryetcd.Start(f.T, 1)
 	f.catalog = store.Connect()
-	_, err := f.catalog.RestoreBackup(f.Context(), "cluster", bytes.NewReader(backup))
+	_, err := backup.Restore(f.Context(), f.catalog, "cluster", bytes.NewReader(archive))
 	require.NoError(f, err)
 	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
 	store.Reset(memoryetcd.History{append(store.GetHistory()[0], &pb.TxnRequest{Success: []*pb.RequestOp{put}})})
@@ -33,16 +35,16 @@ func TestRebuildCompletesBesideAnUndecodableRecord(t *testing.T) {
 		f.publishMarkers()
 		retained, deleted := f.uploadVideo("damaged", 1, 0), f.uploadVideo("deleted", 1, 0)
 		f.uploadVideo("damaged", 1, 0)
-		backup := f.writeBackup()
+		archive := f.writeBackup()
 		f.deleteVideo("deleted")
 		later := f.uploadVideo("later", 1, 0)
-		f.restoreWithUndecodableKey(backup, "v/damaged")
+		f.restoreWithUndecodableKey(archive, "v/damaged")
 		require.Nil(f, f.runRebuilder())
 		f.requireCurrent(later)
 		f.requireRevoked(deleted)
 
 		_, err := f.catalog.GetVersion(f.Context(), retained.Reference())
-		require.ErrorAs(f, err, new(*catalog.DecodeError))
+		require.ErrorAs(f, err, new(*schema.DecodeError))
 		require.NoError(f, f.catalog.ScanRetirements(f.Context(), 0, func(retirement catalog.StoredRetirement) error {
 			require.Equal(f, "deleted", retirement.Reference.ID)
 			return nil
@@ -64,12 +66,12 @@ func TestRebuildReplacesUndecodableKeysFromMarkers(t *testing.T) {
 				f.deleteVideo("pilot")
 				retained, current := f.uploadVideo("pilot", 1, 0), f.uploadVideo("pilot", 1, 0)
 				f.setPatterns(current, "*.jpg")
-				backup := f.writeBackup()
+				archive := f.writeBackup()
 				if !strings.HasPrefix(key, "a/") {
 					f.setPatterns(current, "poster.jpg")
 				}
 				expected := f.describeVideo("pilot")
-				f.restoreWithUndecodableKey(backup, strings.NewReplacer("RETAINED", retained.Version.String(), "CURRENT", current.Version.String()).Replace(key))
+				f.restoreWithUndecodableKey(archive, strings.NewReplacer("RETAINED", retained.Version.String(), "CURRENT", current.Version.String()).Replace(key))
 				require.Nil(f, f.runRebuilder())
 				require.Equal(f, expected, f.describeVideo("pilot"))
 				require.Len(f, f.listVersions(), 2)
@@ -85,9 +87,9 @@ func TestRebuildCompletesBesideAnUndecodableDeletion(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		deleted := f.uploadVideo("damaged", 1, 0)
-		backup := f.writeBackup()
+		archive := f.writeBackup()
 		f.deleteVideo("damaged")
-		f.restoreWithUndecodableKey(backup, "deleted/damaged")
+		f.restoreWithUndecodableKey(archive, "deleted/damaged")
 		require.Nil(f, f.runRebuilder())
 		f.requireRevoked(deleted)
 		revision, err := f.catalog.GetKeyRevision(f.Context(), "undecodable/deleted/damaged")
@@ -117,7 +119,7 @@ func TestNodesAreListedBesideAnUndecodableRegistration(t *testing.T) {
 		f.restoreWithUndecodableKey(f.writeBackup(), "n/damaged")
 		_, err = f.catalog.ListNodes(f.Context())
 	})
-	if errors.As(err, new(*catalog.DecodeError)) {
+	if errors.As(err, new(*schema.DecodeError)) {
 		t.Skip("known issue undecodable_key_stops_loops: an undecodable registration fails the listing of nodes until a rebuild removes it")
 	}
 	require.NoError(t, err)
@@ -127,9 +129,9 @@ func TestRebuildReplacesAnUndecodableRegistration(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
-		backup := f.writeBackup()
+		archive := f.writeBackup()
 		record := f.uploadVideo("pilot", 1, 0)
-		f.restoreWithUndecodableKey(backup, "n/storage-1")
+		f.restoreWithUndecodableKey(archive, "n/storage-1")
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
 		f.setDownNodes(1, 5)
 		require.Contains(f, f.runRebuilder().AwaitedNodes, "storage-1")

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // newAttemptContext is for an attempt of the request key. firstSentAt is zero for the first one.
@@ -69,7 +70,7 @@ func TestRefusalOfARetryOutlastsTheCatalog(t *testing.T) {
 		require.NoError(f, f.catalog.RecordResponse(retry, "pilot"))
 		f.setDownNodes(5, nodeCount)
 		_, err := f.catalog.ResumeWrite(retry, "pilot")
-		require.ErrorIs(f, err, catalog.ErrUnavailable)
+		require.ErrorIs(f, err, kv.ErrUnavailable)
 		f.setDownNodes(6, nodeCount)
 		_, err = f.catalog.ResumeWrite(f.newAttemptContext("key", time.Now()), "pilot")
 		require.NoError(f, err)
@@ -119,7 +120,7 @@ func TestRetriedDeleteOfAnAbsentVideoOutlastsTheCatalog(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Now()), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Now()), "pilot"), kv.ErrNotFound)
 		later := f.uploadVideo("pilot", 1, 0)
 		f.recoverCatalog(nil)
 		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Time{}), "pilot"), catalog.ErrOutcomeUnknown)
@@ -140,7 +141,7 @@ func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
 		f.replaceCatalog(nil)
 		refusal, found := errors.AsType[*catalog.ChallengeError](f.catalog.DeleteVideo(newContext("delete", ""), "pilot"))
 		require.True(f, found)
-		require.ErrorIs(f, f.catalog.DeleteVideo(newContext("delete", refusal.Challenge), "pilot"), catalog.ErrNotFound)
+		require.ErrorIs(f, f.catalog.DeleteVideo(newContext("delete", refusal.Challenge), "pilot"), kv.ErrNotFound)
 		require.Nil(f, f.runRebuilder())
 		require.Equal(f, "absent", f.describeVideo("pilot"))
 
@@ -148,8 +149,8 @@ func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
 		f.setPatterns(later, patterns...)
 		f.replaceCatalog(nil)
 		for _, challenge := range []string{"", refusal.Challenge} {
-			require.ErrorIs(f, f.catalog.DeleteVideo(newContext("delete", challenge), "pilot"), catalog.ErrUnavailable)
-			require.ErrorIs(f, f.catalog.HideDuringRebuild(newContext("hide", challenge), "pilot", patterns), catalog.ErrUnavailable)
+			require.ErrorIs(f, f.catalog.DeleteVideo(newContext("delete", challenge), "pilot"), kv.ErrUnavailable)
+			require.ErrorIs(f, f.catalog.HideDuringRebuild(newContext("hide", challenge), "pilot", patterns), kv.ErrUnavailable)
 		}
 		require.Nil(f, f.runRebuilder())
 		f.requireCurrent(later)

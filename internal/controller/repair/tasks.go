@@ -10,7 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
@@ -30,7 +30,7 @@ func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
 		class := &classes[next.priority.getClass()]
 		class.taskCount.Add(1)
 		running.Go(func() {
-			if err := r.runTask(ctx, next, class); errors.Is(err, catalog.ErrNotFound) {
+			if err := r.runTask(ctx, next, class); errors.Is(err, kv.ErrNotFound) {
 				r.ForgetVersion(next.reference.Version)
 			} else if err != nil {
 				r.isScanRequested.Store(true)

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -24,7 +24,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 			}
 			group.Go(func() error {
 				defer o.queue.finishTask(next.reference)
-				if err := o.runMove(ctx, next); !errors.Is(err, catalog.ErrNotFound) {
+				if err := o.runMove(ctx, next); !errors.Is(err, kv.ErrNotFound) {
 					loop.LogFailure(ctx, o.config.Logger, "moving a read replica of "+next.reference.ID, err)
 				}
 				return nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/loop"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -35,13 +35,13 @@ func (o *Optimizer) AddViewing(viewing *model.Viewing) {
 // LoadViewCounts applies valid counts, and returns nil once they are saved.
 func (o *Optimizer) LoadViewCounts(ctx context.Context, counts *api.ViewCounts) error {
 	if !o.isRestored.Load() {
-		return fmt.Errorf("%w: the controller is still reading the saved view counts", catalog.ErrUnavailable)
+		return fmt.Errorf("%w: the controller is still reading the saved view counts", kv.ErrUnavailable)
 	}
 	o.popularity.loadViewCounts(time.Now(), counts)
 	failureCount := o.saveFailureCount.Load()
 	for loadCount := o.loadCount.Add(1); o.savedLoadCount.Load() < loadCount; {
 		if !o.isRestored.Load() || o.saveFailureCount.Load() > failureCount || !wait.Sleep(ctx, savePollInterval) {
-			return fmt.Errorf("%w: the controller has not saved the view counts", catalog.ErrUnavailable)
+			return fmt.Errorf("%w: the controller has not saved the view counts", kv.ErrUnavailable)
 		}
 	}
 	return nil

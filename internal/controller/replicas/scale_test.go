@@ -19,8 +19,9 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -166,7 +167,7 @@ func BenchmarkSyntheticPass(b *testing.B) {
 	const sampleCount = 10_000
 	sectionBytes := 0
 	for index := range sampleCount {
-		sectionBytes += len(catalog.EncodeReplicaSection(c.generatePlacement(index * (c.videoCount / sampleCount))))
+		sectionBytes += len(schema.EncodeReplicaSection(c.generatePlacement(index * (c.videoCount / sampleCount))))
 	}
 	b.ReportMetric(float64(sectionBytes)/sampleCount, "section-bytes")
 }
@@ -175,10 +176,10 @@ func BenchmarkSyntheticPass(b *testing.B) {
 func BenchmarkStoredPass(b *testing.B) {
 	c := newFullSizeCatalog(b)
 	store := catalogtest.Start(b, c.shardCount)
-	require.NoError(b, store.LoadRecords(b.Context(), func(yield func(*video.Record) bool) {
+	require.NoError(b, backup.LoadRecords(b.Context(), store, func(yield func(*video.Record) bool) {
 		for index := range c.videoCount {
 			placement := c.generatePlacement(index)
-			placement.ReplicaSection = catalog.EncodeReplicaSection(placement)
+			placement.ReplicaSection = schema.EncodeReplicaSection(placement)
 			if !yield(&placement.Record) {
 				return
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -60,7 +61,7 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 				group.Go(func() {
 					defer o.queue.finishTask(reference)
 					startedAt := time.Now()
-					if err := o.runTask(ctx, reference); !errors.Is(err, catalog.ErrNotFound) {
+					if err := o.runTask(ctx, reference); !errors.Is(err, kv.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
 					}
 					if limit < 1 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -158,11 +159,11 @@ func (w *quorumWrite) recordResult(result nodeResult) {
 	}
 }
 
-func (w *quorumWrite) getRosterLimit() catalog.RosterLimit {
+func (w *quorumWrite) getRosterLimit() registry.RosterLimit {
 	limit := w.RosterLimit
 	for _, result := range w.stored {
 		if reported := result.response.RosterLimit; reported != nil {
-			limit = max(limit, catalog.RosterLimit(*reported))
+			limit = max(limit, registry.RosterLimit(*reported))
 		}
 	}
 	return limit

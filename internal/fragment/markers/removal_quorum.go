@@ -11,6 +11,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -45,7 +46,7 @@ func IsRemoved(node *cluster.Node) bool {
 }
 
 // ListRange returns the nodes of partition. Those above limit displace no others, because a gateway may not learn of them.
-func (r RemovalRing) ListRange(partition int, limit catalog.RosterLimit) []video.NodeID {
+func (r RemovalRing) ListRange(partition int, limit registry.RosterLimit) []video.NodeID {
 	return r.listRange(partition, limit.Includes)
 }
 
@@ -61,7 +62,7 @@ func (r RemovalRing) listRange(partition int, displacesOthers func(video.NodeID)
 }
 
 // HasQuorumInEveryRange reports whether any MinReadNodes nodes of any range include a holder.
-func (r RemovalRing) HasQuorumInEveryRange(limit catalog.RosterLimit, isHolder func(video.NodeID) bool) bool {
+func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder func(video.NodeID) bool) bool {
 	for partition := range PartitionCount {
 		if len(slices.DeleteFunc(r.ListRange(partition, limit), isHolder)) > maxMissedNodes {
 			return false

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/platform/digest"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -217,7 +218,7 @@ func resolveOutcome(ctx context.Context, transaction func(context.Context) error
 	defer cancel()
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := transaction(ctx)
-		if err != nil && !errors.Is(err, catalog.ErrUnavailable) {
+		if err != nil && !errors.Is(err, kv.ErrUnavailable) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err

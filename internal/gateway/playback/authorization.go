@@ -10,7 +10,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // authorizationTimeout is below the 1.5 s after which the nginx example takes a gateway for down,
@@ -42,7 +42,7 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 	if resourcePath == "" {
 		return s.authorizeStart(writer, request, claims)
 	}
-	if err = s.authorizeResource(writer, request, claims, resourcePath, isForwarded); errors.Is(err, catalog.ErrNotFound) {
+	if err = s.authorizeResource(writer, request, claims, resourcePath, isForwarded); errors.Is(err, kv.ErrNotFound) {
 		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
 	}
 	return err
@@ -52,7 +52,7 @@ func (s *Server) authorizeStart(writer http.ResponseWriter, request *http.Reques
 	ctx, cancel := context.WithTimeout(request.Context(), authorizationTimeout)
 	defer cancel()
 	_, err := s.getSignedVideo(ctx, claims)
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return api.NewProblem(http.StatusForbidden, "video %q has been deleted", claims.ID)
 	} else if err == nil {
 		writer.WriteHeader(http.StatusNoContent)

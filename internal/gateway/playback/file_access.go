@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -77,7 +78,7 @@ func (a *fileAccess) isServed(ctx context.Context, version *versions.Version, fi
 // loadPublicFiles reads the catalog every time, so that a change applies on every gateway at once.
 func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
 	public, err := a.catalog.GetServedFiles(ctx, reference)
-	if errors.Is(err, catalog.ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return &video.PublicFiles{}, nil
 	}
 	return public, err

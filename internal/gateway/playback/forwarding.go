@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -87,7 +88,7 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 		return !isRelayed, nil
 	}
 	// The polls show an outage only after maxSenderPollAge, and the owner may be the only gateway that can serve the stream in it.
-	if _, err = s.Versions.OpenWithLookupTimeout(request.Context(), claims.Reference, time.Now(), senderLookupTimeout); !errors.Is(err, catalog.ErrUnavailable) {
+	if _, err = s.Versions.OpenWithLookupTimeout(request.Context(), claims.Reference, time.Now(), senderLookupTimeout); !errors.Is(err, kv.ErrUnavailable) {
 		return err == nil, err
 	}
 	return !s.Forwarder.Relay(writer, request, route, forwarding.MetadataUnreachable), nil

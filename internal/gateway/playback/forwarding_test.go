@@ -17,7 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/versions"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -46,7 +46,7 @@ func TestSilentOwnerLeavesTimeForALocalAuthorization(t *testing.T) {
 		err := server.authorizeResource(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, AuthorizationPath, nil), claims, "0/0.bin", false)
 		remainingTime := authorizationTimeout - time.Since(startedAt)
 		time.Sleep(time.Minute) // The heartbeats to the owner time out.
-		require.ErrorIs(t, err, catalog.ErrNotFound)
+		require.ErrorIs(t, err, kv.ErrNotFound)
 		require.Greater(t, remainingTime, senderLookupTimeout)
 	})
 }

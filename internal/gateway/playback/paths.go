@@ -12,7 +12,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // A playback path is /play/<id>/<token>.m3u8. The resources of the stream that it starts are
@@ -51,7 +51,7 @@ func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*vi
 	// v0.4.0 recorded no deletes, so only the token's own version shows that the current one is an overwrite.
 	_, retained, err := s.Catalog.ListVersions(ctx, claims.ID)
 	if err == nil && !slices.ContainsFunc(retained, func(record video.Record) bool { return record.CreatedAt.Equal(createdAt) }) {
-		err = fmt.Errorf("the version of video %q for which an earlier release issued the path: %w", claims.ID, catalog.ErrNotFound)
+		err = fmt.Errorf("the version of video %q for which an earlier release issued the path: %w", claims.ID, kv.ErrNotFound)
 	}
 	return placement, err
 }

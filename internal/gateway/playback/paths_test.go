@@ -9,8 +9,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestPathOfAnEarlierReleaseFollowsOnlyProvenOverwrites(t *testing.T) {
@@ -33,12 +33,12 @@ func TestPathOfAnEarlierReleaseFollowsOnlyProvenOverwrites(t *testing.T) {
 		first := *catalogtest.NewRecord("film", 1)
 		require.NoError(t, store.AdoptVersion(ctx, first)) // As one of v0.4.0, it has no FirstCreatedAt.
 		newPath, _ := server.SignPlaybackPath(&first)
-		require.ErrorIs(t, lookUp(deletedCreatedAt), catalog.ErrNotFound)
+		require.ErrorIs(t, lookUp(deletedCreatedAt), kv.ErrNotFound)
 		require.NoError(t, lookUp(first.CreatedAt))
 		require.Zero(t, commitVersion().FirstCreatedAt)
 		require.NoError(t, lookUp(first.CreatedAt))
 		require.NoError(t, store.PurgeVersion(ctx, first.Reference()))
-		require.ErrorIs(t, lookUp(first.CreatedAt), catalog.ErrNotFound)
+		require.ErrorIs(t, lookUp(first.CreatedAt), kv.ErrNotFound)
 		require.ErrorContains(t, lookUp(time.Unix(0, 0)), "request a new one")
 
 		claims, _, err := server.verifyPath(newPath, time.Time{})

@@ -10,7 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -113,7 +113,7 @@ func (m *Monitor) hasEvidence(videoID string, maxAge time.Duration) bool {
 func (m *Monitor) CheckMarkers(reference video.Reference, commitOrder uint64) error {
 	err := m.CheckRemovals(reference)
 	if err == nil && m.marked.containsVersion(reference, commitOrder) {
-		return fmt.Errorf("%w: a storage node reports the removal of version %s of video %q", catalog.ErrNotFound, reference.Version, reference.ID)
+		return fmt.Errorf("%w: a storage node reports the removal of version %s of video %q", kv.ErrNotFound, reference.Version, reference.ID)
 	}
 	return err
 }
@@ -132,7 +132,7 @@ func (m *Monitor) CheckEvidenceAge(ctx context.Context, reference video.Referenc
 			return err
 		}
 		if waitTime >= evidenceTimeout || !wait.Sleep(ctx, evidenceRetryInterval) {
-			return fmt.Errorf("%w, and too few storage nodes answer to rule out a takedown of video %q", catalog.ErrUnavailable, reference.ID)
+			return fmt.Errorf("%w, and too few storage nodes answer to rule out a takedown of video %q", kv.ErrUnavailable, reference.ID)
 		}
 	}
 }

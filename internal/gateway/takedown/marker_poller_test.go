@@ -13,8 +13,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -97,7 +97,7 @@ func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
 	monitor.shards[0].completeAt.Store(new(time.Now().Add(-time.Minute)))
 	require.NoError(t, store.BeginIncarnation(ctx))
 	monitor.pollShard(ctx, 0, 0)
-	require.ErrorIs(t, monitor.CheckEvidence(ctx, kept, 8), catalog.ErrUnavailable)
+	require.ErrorIs(t, monitor.CheckEvidence(ctx, kept, 8), kv.ErrUnavailable)
 
 	poller := startPoller(t, &monitor.marked, func(id video.NodeID) (*control.RemovalList, error) {
 		list := &control.RemovalList{CompleteAge: time.Hour}
@@ -110,5 +110,5 @@ func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
 	require.NoError(t, monitor.CheckEvidence(ctx, kept, 8))
 	require.ErrorContains(t, monitor.CheckEvidence(ctx, kept, 7), "reports the removal")
 	require.ErrorContains(t, monitor.CheckEvidence(ctx, purged, 8), "reports the removal")
-	require.ErrorIs(t, monitor.CheckEvidence(ctx, purged, 8), catalog.ErrNotFound)
+	require.ErrorIs(t, monitor.CheckEvidence(ctx, purged, 8), kv.ErrNotFound)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
@@ -60,7 +60,7 @@ func TestOutagePollsOnlyTheRangesOfVideosInUse(t *testing.T) {
 
 		o.removed.Store(&film)
 		time.Sleep(nodePollInterval + markerTickInterval)
-		require.ErrorIs(t, o.CheckMarkers(film, 1), catalog.ErrNotFound)
+		require.ErrorIs(t, o.CheckMarkers(film, 1), kv.ErrNotFound)
 		time.Sleep(demandLifetime)
 		o.callCount.Store(0)
 		time.Sleep(time.Minute)

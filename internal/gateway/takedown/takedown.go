@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -116,7 +117,7 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 	}
 	if err == nil {
 		err = m.confirmVersions(ctx, shardIndex, shard.listUnconfirmed())
-	} else if errors.Is(err, catalog.ErrRebuilding) {
+	} else if errors.Is(err, registry.ErrRebuilding) {
 		isRebuilding = true
 		var isDeleted map[string]bool
 		isDeleted, err = m.catalog.ListTakedowns(ctx, shardIndex)

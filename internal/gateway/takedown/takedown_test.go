@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
@@ -42,7 +42,7 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			revision = monitor.pollShard(ctx, 0, revision+revisionOffset)
 			monitor.pollShard(ctx, 0, revision)
 			require.ElementsMatch(t, deleted, closed)
-			require.ErrorIs(t, monitor.CheckRemovals(open[0]), catalog.ErrNotFound)
+			require.ErrorIs(t, monitor.CheckRemovals(open[0]), kv.ErrNotFound)
 			require.NoError(t, monitor.CheckRemovals(open[100]))
 		})
 	}
@@ -79,7 +79,7 @@ func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
 	var closed []video.Reference
 	monitor := NewMonitor(store, slices.Values(open), func(reference video.Reference) { closed = append(closed, reference) })
 	require.NoError(t, store.BeginIncarnation(ctx))
-	require.ErrorIs(t, store.DeleteVideo(ctx, "deleted"), catalog.ErrNotFound)
+	require.ErrorIs(t, store.DeleteVideo(ctx, "deleted"), kv.ErrNotFound)
 	monitor.pollIncarnation(ctx)
 	monitor.pollShard(ctx, 0, 0)
 	require.Equal(t, open[1:], closed)
@@ -95,5 +95,5 @@ func TestAppliedTakedownNeedsNoFurtherLookup(t *testing.T) {
 	monitor := NewMonitor(store, slices.Values([]video.Reference{deleted}), func(video.Reference) {})
 	monitor.pollShard(t.Context(), 0, 0)
 	store.Close()
-	require.ErrorIs(t, monitor.CheckRemovals(deleted), catalog.ErrNotFound)
+	require.ErrorIs(t, monitor.CheckRemovals(deleted), kv.ErrNotFound)
 }

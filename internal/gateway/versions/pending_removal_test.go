@@ -10,6 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -31,6 +32,6 @@ func TestPublishedRemovalGetsNotFoundBeforeTheNextPoll(t *testing.T) {
 
 		require.NoError(t, other.PublishPendingWrites(t.Context(), "pilot"))
 		_, err = table.lookUpVersion(t.Context(), record.Reference())
-		require.ErrorIs(t, err, catalog.ErrNotFound)
+		require.ErrorIs(t, err, kv.ErrNotFound)
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -44,7 +44,7 @@ func readWithRefresh[T any](ctx context.Context, table *Table, version *Version,
 		if !errors.Is(err, fetch.ErrUnavailable) {
 			return result, err
 		}
-		if refreshErr := table.refresh(ctx, version); errors.Is(refreshErr, catalog.ErrNotFound) {
+		if refreshErr := table.refresh(ctx, version); errors.Is(refreshErr, kv.ErrNotFound) {
 			return result, refreshErr
 		}
 		if version.GetPlacement() == placement {

@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -204,7 +205,7 @@ func (t *Table) readVersion(ctx context.Context, placement *video.Placement, pri
 
 func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
 	// A removal that was pending at the last poll may have been published since.
-	if err := t.Takedowns.CheckRemovals(reference); errors.Is(err, catalog.ErrNotFound) {
+	if err := t.Takedowns.CheckRemovals(reference); errors.Is(err, kv.ErrNotFound) {
 		return nil, err
 	}
 	t.CatalogLookups.Inc()
@@ -217,7 +218,7 @@ func (t *Table) refresh(ctx context.Context, version *Version) error {
 	switch {
 	case err == nil:
 		version.updatePlacement(placement)
-	case errors.Is(err, catalog.ErrNotFound):
+	case errors.Is(err, kv.ErrNotFound):
 		t.versions.Invalidate(reference.Version)
 	}
 	return err

@@ -11,6 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // RecoveredRetention is how long a version that a rebuild or an adoption leaves replaced can be rolled back to.
@@ -68,7 +70,7 @@ func (c *Catalog) recordUnknownVersion(ctx context.Context, adopted video.Record
 }
 
 func (c *Catalog) restartDrainsOfHomes(ctx context.Context, record *video.Record) error {
-	return c.restartDrains(ctx, func(id video.NodeID) bool {
+	return c.RestartDrains(ctx, func(id video.NodeID) bool {
 		return slices.ContainsFunc(record.Homes[:], func(home video.Copy) bool { return home.Node == id })
 	})
 }
@@ -80,18 +82,18 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeC
 		if err != nil {
 			return nil, err
 		}
-		if _, err := shard.readVersion(ctx, adopted.Reference()); !errors.Is(err, ErrNotFound) {
+		if _, err := shard.readVersion(ctx, adopted.Reference()); !errors.Is(err, kv.ErrNotFound) {
 			return nil, err
 		}
-		removalKey := formatVersionKey(deletionPrefix, adopted.Reference())
-		if _, revision, err := shard.readRawValue(ctx, removalKey); err != nil {
+		removalKey := schema.FormatVersionKey(schema.DeletionPrefix, adopted.Reference())
+		if _, revision, err := shard.ReadRawValue(ctx, removalKey); err != nil {
 			return nil, err
 		} else if revision != 0 {
 			return nil, fmt.Errorf("version %s of video %q has been purged", adopted.Version, adopted.ID)
 		}
 		record := adopted
 		next := &change{conditions: []clientv3.Cmp{
-			hasRevision(formatVersionKey(replacedPrefix, record.Reference()), 0), hasRevision(currentPrefix+record.ID, current.revision), hasRevision(removalKey, 0),
+			kv.HasRevision(schema.FormatVersionKey(schema.ReplacedPrefix, record.Reference()), 0), kv.HasRevision(schema.CurrentPrefix+record.ID, current.revision), kv.HasRevision(removalKey, 0),
 		}}
 		order := c.Now().UnixNano()
 		next.operations = putPublicPatterns(record.Reference(), []string{}, patternOrder{Order: order})
@@ -99,7 +101,7 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeC
 		if current.record != nil && (!mayBeCurrent || record.GetCommitOrder() <= current.record.GetCommitOrder()) {
 			// A rebuild would take a version of a lower order for a deleted one. The current
 			// version lacks FirstCreatedAt after a rollback to an adopted one.
-			record.Generation = max(record.Generation, cmp.Or(encodeTime(current.record.FirstCreatedAt), current.record.GetMaxPredecessorOrder()), encodeTime(current.deletedAt)+1)
+			record.Generation = max(record.Generation, cmp.Or(schema.EncodeTime(current.record.FirstCreatedAt), current.record.GetMaxPredecessorOrder()), schema.EncodeTime(current.deletedAt)+1)
 			record.ExpiresAt = retainUntil
 			next.operations = append(next.operations, putRecord(&record))
 		} else {
@@ -121,7 +123,7 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 	shard := c.getShard(reference.ID)
 	operations := []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: c.Now()})}
 	if reference.ID != "" {
-		operations = append(operations, putRemovedVersion(reference, max(commitOrder, encodeTime(c.Now()))))
+		operations = append(operations, putRemovedVersion(reference, max(commitOrder, schema.EncodeTime(c.Now()))))
 	}
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, reference.ID)
@@ -130,10 +132,10 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 		}
 		if _, err := shard.readVersion(ctx, reference); err == nil {
 			return nil, fmt.Errorf("version %s of video %q has a record, expected none", reference.Version, reference.ID)
-		} else if !errors.Is(err, ErrNotFound) {
+		} else if !errors.Is(err, kv.ErrNotFound) {
 			return nil, err
 		}
-		conditions := []clientv3.Cmp{hasRevision(currentPrefix+reference.ID, current.revision), hasRevision(formatVersionKey(replacedPrefix, reference), 0)}
+		conditions := []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+reference.ID, current.revision), kv.HasRevision(schema.FormatVersionKey(schema.ReplacedPrefix, reference), 0)}
 		return &change{conditions: conditions, operations: operations}, nil
 	})
 }

@@ -11,13 +11,16 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // ErrOutcomeUnknown means that an attempt was refused because an earlier one may have taken effect without a Receipt.
 var ErrOutcomeUnknown = errors.New("an earlier attempt of the request may have taken effect, and the cluster has no record of its result: check the state before you send a new request")
 
-var errAgeUnknown = fmt.Errorf("%w: the gateway was paused, and cannot tell whether the request is older than the last change: repeat the request", ErrUnavailable)
+var errAgeUnknown = fmt.Errorf("%w: the gateway was paused, and cannot tell whether the request is older than the last change: repeat the request", kv.ErrUnavailable)
 
 // Attempt is one transmission of a request that its client may repeat. It performs one write.
 type Attempt struct {
@@ -32,12 +35,12 @@ type Attempt struct {
 	mayBeNewer bool
 	// receivedChallenge is the argument of RequireChallenge, or nil.
 	receivedChallenge *string
-	// catalogKeys has historyKey and shardCountKey from the last ResumeWrite that found no receipt.
-	catalogKeys      atomic.Pointer[keySnapshot]
+	// catalogKeys has HistoryKey and ShardCountKey from the last ResumeWrite that found no receipt.
+	catalogKeys      atomic.Pointer[kv.Snapshot]
 	response         []byte
 	bodyDigest       atomic.Pointer[[sha256.Size]byte]
 	mayHaveCommitted *atomic.Bool
-	// requestMarker has the request from the commit of its key under usedRequestPrefix until a quorum has stored a marker with it.
+	// requestMarker has the request from the commit of its key under UsedRequestPrefix until a quorum has stored a marker with it.
 	requestMarker atomic.Pointer[video.Marker]
 	isKeyless     bool
 }
@@ -119,29 +122,29 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 	}
 	shard, _ := c.locateReceipt(id, attempt)
 	var fence cluster.Fence
-	control, err := shard.readKeys(ctx, fenceKey, reconcileKey)
-	if err := cmp.Or(err, control.decodeValue(fenceKey, &fence)); err != nil {
+	control, err := shard.ReadKeys(ctx, schema.FenceKey, schema.ReconcileKey)
+	if err := cmp.Or(err, control.DecodeValue(schema.FenceKey, &fence)); err != nil {
 		return err
 	}
-	// An incarnation is at least the Unix time at which it began. The commit follows within callTimeout.
-	isSameIncarnation := !isShardClosed(control) && int64(fence.Incarnation) < recoveryLimit.Unix()
-	if !isSameIncarnation && !isShardClosed(control) { // The clock of the recovery's command may have been ahead.
+	// An incarnation is at least the Unix time at which it began. The commit follows within CallTimeout.
+	isSameIncarnation := !registry.IsShardClosed(control) && int64(fence.Incarnation) < recoveryLimit.Unix()
+	if !isSameIncarnation && !registry.IsShardClosed(control) { // The clock of the recovery's command may have been ahead.
 		state, err := c.GetRebuildState(ctx)
 		if err != nil {
 			return err
 		}
 		isSameIncarnation = state.Incarnation == fence.Incarnation && !state.CompletedAt.IsZero() && state.CompletedAt.Before(recoveryLimit)
 	}
-	if age := c.Now().Sub(since); isSameIncarnation && (isFirst || age < intentRetention-callTimeout) {
+	if age := c.Now().Sub(since); isSameIncarnation && (isFirst || age < intentRetention-kv.CallTimeout) {
 		return nil
 	}
 	if id != SettingsID {
 		states, err := shard.readVideoStates(ctx, []string{id})
-		if errors.Is(err, ErrRebuilding) {
+		if errors.Is(err, registry.ErrRebuilding) {
 			if isSameIncarnation { // Only takedowns have been committed since, and they commute.
 				return nil
 			}
-		} else if err != nil || states[0].getLastWriteOrder() < encodeTime(since) {
+		} else if err != nil || states[0].getLastWriteOrder() < schema.EncodeTime(since) {
 			return err
 		}
 	}

@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -18,7 +20,7 @@ import (
 func TestRestoreIntoMoreShards(t *testing.T) {
 	source, target, ctx := catalogtest.Start(t, 2), catalogtest.Start(t, 3), t.Context()
 	const bulkCount = 20_000 // more than one block of the compressed stream
-	require.NoError(t, source.LoadRecords(ctx, func(yield func(*video.Record) bool) {
+	require.NoError(t, backup.LoadRecords(ctx, source, func(yield func(*video.Record) bool) {
 		for index := 0; index < bulkCount && yield(catalogtest.NewRecord(fmt.Sprint("clip-", index), 1)); index++ {
 		}
 	}))
@@ -34,26 +36,26 @@ func TestRestoreIntoMoreShards(t *testing.T) {
 	oldNode, err := registerStorage(ctx, source, "storage-0", 0)
 	require.NoError(t, err)
 
-	var backup bytes.Buffer
-	written, err := source.WriteBackup(ctx, "cluster", &backup)
+	var archive bytes.Buffer
+	written, err := backup.Write(ctx, source, "cluster", &archive)
 	require.NoError(t, err)
 	require.EqualValues(t, bulkCount+1, written.VideoCount)
 	laterNode, err := registerStorage(ctx, source, "storage-1", 0)
 	require.NoError(t, err)
 
-	_, err = source.RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+	_, err = backup.Restore(ctx, source, "cluster", bytes.NewReader(archive.Bytes()))
 	require.ErrorContains(t, err, "expected an empty catalog")
-	_, err = target.RestoreBackup(ctx, "another", bytes.NewReader(backup.Bytes()))
+	_, err = backup.Restore(ctx, target, "another", bytes.NewReader(archive.Bytes()))
 	require.ErrorContains(t, err, `is of cluster "cluster"`)
-	corrupt := bytes.Clone(backup.Bytes())
+	corrupt := bytes.Clone(archive.Bytes())
 	corrupt[len(corrupt)-100] ^= 1
-	for _, damaged := range [][]byte{backup.Bytes()[:backup.Len()-100], corrupt} {
-		_, err = target.RestoreBackup(ctx, "cluster", bytes.NewReader(damaged))
+	for _, damaged := range [][]byte{archive.Bytes()[:archive.Len()-100], corrupt} {
+		_, err = backup.Restore(ctx, target, "cluster", bytes.NewReader(damaged))
 		require.ErrorContains(t, err, "truncated or corrupt")
 		_, err = registerStorage(ctx, target, oldNode.Name, oldNode.ID)
 		require.ErrorContains(t, err, "restore of a backup is incomplete")
 	}
-	restored, err := target.RestoreBackup(ctx, "cluster", &backup)
+	restored, err := backup.Restore(ctx, target, "cluster", &archive)
 	require.NoError(t, err)
 	require.Equal(t, written, restored)
 	catalogtest.CompleteRebuild(t, target)
@@ -97,13 +99,13 @@ func TestRestoreIntoMoreShards(t *testing.T) {
 
 func TestBackupOlderThanTheDeletionMarkersNeedsConsent(t *testing.T) {
 	client, ctx := catalogtest.Start(t, 1), t.Context()
-	var backup bytes.Buffer
-	_, err := client.WriteBackup(ctx, "cluster", &backup)
+	var archive bytes.Buffer
+	_, err := backup.Write(ctx, client, "cluster", &archive)
 	require.NoError(t, err)
 	client.SetClock(func() time.Time { return time.Now().Add(catalog.DeletionRetention + time.Hour) })
-	_, err = client.RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
-	require.ErrorIs(t, err, catalog.ErrBackupTooOld)
-	_, err = client.RestoreBackupOfAnyAge(ctx, "cluster", &backup)
+	_, err = backup.Restore(ctx, client, "cluster", bytes.NewReader(archive.Bytes()))
+	require.ErrorIs(t, err, backup.ErrTooOld)
+	_, err = backup.RestoreAnyAge(ctx, client, "cluster", &archive)
 	require.NoError(t, err)
 }
 
@@ -114,10 +116,10 @@ func TestRestoreKeepsMountPoints(t *testing.T) {
 	require.NotZero(t, target.GetShardIndex(node.Name))
 	expected := map[string]cluster.DataDirectory{"/srv/disk/data": {ID: "directory", MountPoint: "/srv/disk"}}
 	require.NoError(t, source.SetDataDirectories(ctx, node.Name, node.ID, expected))
-	var backup bytes.Buffer
-	_, err = source.WriteBackup(ctx, "cluster", &backup)
+	var archive bytes.Buffer
+	_, err = backup.Write(ctx, source, "cluster", &archive)
 	require.NoError(t, err)
-	_, err = target.RestoreBackup(ctx, "cluster", &backup)
+	_, err = backup.Restore(ctx, target, "cluster", &archive)
 	require.NoError(t, err)
 	actual, err := target.GetDataDirectories(ctx, node.Name)
 	require.NoError(t, err)
@@ -135,10 +137,10 @@ func TestRestoreIgnoresNodeKeysInOtherShards(t *testing.T) {
 		}
 		require.NoError(t, source.RemoveNode(ctx, "storage-1", func(cluster.Node) error { return nil }))
 		require.NoError(t, source.CopyKeyToShard(ctx, key, 1))
-		var backup bytes.Buffer
-		_, err := source.WriteBackup(ctx, "cluster", &backup)
+		var archive bytes.Buffer
+		_, err := backup.Write(ctx, source, "cluster", &archive)
 		require.NoError(t, err)
-		_, err = target.RestoreBackup(ctx, "cluster", &backup)
+		_, err = backup.Restore(ctx, target, "cluster", &archive)
 		require.NoError(t, err, key)
 	}
 }
@@ -146,24 +148,24 @@ func TestRestoreIgnoresNodeKeysInOtherShards(t *testing.T) {
 func TestCompletedRestoreCanBeRepeatedUntilItsRebuildEnds(t *testing.T) {
 	source, target, ctx := memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 2).Connect(), t.Context()
 	require.NoError(t, catalogtest.Commit(ctx, source, catalogtest.NewRecord("pilot", 1)))
-	var backup, otherBackup bytes.Buffer
-	written, err := source.WriteBackup(ctx, "cluster", &backup)
+	var archive, otherBackup bytes.Buffer
+	written, err := backup.Write(ctx, source, "cluster", &archive)
 	require.NoError(t, err)
-	_, err = source.WriteBackup(ctx, "cluster", &otherBackup)
+	_, err = backup.Write(ctx, source, "cluster", &otherBackup)
 	require.NoError(t, err)
 	var fences [2]cluster.Fence
 	for index := range fences {
-		restored, err := target.RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+		restored, err := backup.Restore(ctx, target, "cluster", bytes.NewReader(archive.Bytes()))
 		require.NoError(t, err)
 		require.Equal(t, written, restored)
 		fences[index], err = target.GetFence(ctx)
 		require.NoError(t, err)
 	}
 	require.Equal(t, fences[0], fences[1])
-	_, err = target.RestoreBackup(ctx, "cluster", &otherBackup)
+	_, err = backup.Restore(ctx, target, "cluster", &otherBackup)
 	require.ErrorContains(t, err, "expected an empty catalog")
 	catalogtest.CompleteRebuild(t, target)
-	_, err = target.RestoreBackup(ctx, "cluster", &backup)
+	_, err = backup.Restore(ctx, target, "cluster", &archive)
 	require.ErrorContains(t, err, "expected an empty catalog")
 }
 
@@ -174,7 +176,7 @@ func TestLastNodeIDIsUnavailableDuringARebuild(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.BeginIncarnation(ctx))
 	_, err = store.GetLastNodeID(ctx)
-	require.ErrorIs(t, err, catalog.ErrRebuilding)
+	require.ErrorIs(t, err, registry.ErrRebuilding)
 	catalogtest.CompleteRebuild(t, store)
 	lastID, err := store.GetLastNodeID(ctx)
 	require.NoError(t, err)
@@ -184,14 +186,14 @@ func TestLastNodeIDIsUnavailableDuringARebuild(t *testing.T) {
 func TestRepeatedRestoreRefusesAnEmptiedShard(t *testing.T) {
 	source, store, ctx := memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 2), t.Context()
 	require.NoError(t, catalogtest.Commit(ctx, source, catalogtest.NewRecord("pilot", 1)))
-	var backup bytes.Buffer
-	_, err := source.WriteBackup(ctx, "cluster", &backup)
+	var archive bytes.Buffer
+	_, err := backup.Write(ctx, source, "cluster", &archive)
 	require.NoError(t, err)
 	history := store.GetHistory()
-	_, err = store.Connect().RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+	_, err = backup.Restore(ctx, store.Connect(), "cluster", bytes.NewReader(archive.Bytes()))
 	require.NoError(t, err)
 	history[0] = store.GetHistory()[0]
 	store.Reset(history)
-	_, err = store.Connect().RestoreBackup(ctx, "cluster", &backup)
+	_, err = backup.Restore(ctx, store.Connect(), "cluster", &archive)
 	require.ErrorContains(t, err, "expected an empty catalog")
 }

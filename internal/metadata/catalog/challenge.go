@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // ChallengeError refuses a takedown that may have been sent before the loss of the catalog. Until the rebuild
@@ -17,7 +18,7 @@ func (e *ChallengeError) Error() string {
 	return fmt.Sprintf("the catalog is being rebuilt, and cannot recognize a delayed duplicate: repeat the request with %s: %s", api.IdempotencyChallengeHeader, e.Challenge)
 }
 
-func (e *ChallengeError) Unwrap() error { return ErrUnavailable }
+func (e *ChallengeError) Unwrap() error { return kv.ErrUnavailable }
 
 // RequireChallenge is for an attempt that a proxy may have delayed. received is the ChallengeError.Challenge
 // that it repeats, or "". Call it before DeriveAttempt.

@@ -11,13 +11,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-const (
-	copyIntentPrefix = "copy/" // copy/<id>/<version>/<copy ID>: CopyIntent
-	// MaxEditCount keeps EditPlacement within etcd's 128 operations for each transaction.
-	MaxEditCount = 100
-)
+// MaxEditCount keeps EditPlacement within etcd's 128 operations for each transaction.
+const MaxEditCount = 100
 
 // ErrEditConflict means that an edit does not apply to the current placement.
 var ErrEditConflict = errors.New("placement conflict")
@@ -30,7 +29,7 @@ type CopyIntent struct {
 }
 
 func (i CopyIntent) formatKey() string {
-	return fmt.Sprintf("%s/%016x", formatVersionKey(copyIntentPrefix, i.Reference), uint64(i.Copy.ID))
+	return fmt.Sprintf("%s/%016x", schema.FormatVersionKey(schema.CopyIntentPrefix, i.Reference), uint64(i.Copy.ID))
 }
 
 // EditKind is the step that an Edit performs.
@@ -65,7 +64,7 @@ func (l *Leadership) EditPlacement(ctx context.Context, reference video.Referenc
 	results := make([]error, len(edits))
 	err := l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
 		// Intents are read first: a copy in neither read is then never referenced again.
-		intents, err := shard.Get(ctx, formatVersionKey(copyIntentPrefix, reference)+"/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+		intents, err := shard.Get(ctx, schema.FormatVersionKey(schema.CopyIntentPrefix, reference)+"/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
 		if err != nil {
 			return nil, err
 		}
@@ -110,8 +109,8 @@ func (e *placementEditor) apply(edit Edit) error {
 	switch edit.Kind {
 	case BeginCopy:
 		if intentRevision == 0 && !isReferenced {
-			e.conditions = append(e.conditions, hasRevision(intentKey, 0))
-			e.operations = append(e.operations, clientv3.OpPut(intentKey, encodeValue(intent)))
+			e.conditions = append(e.conditions, kv.HasRevision(intentKey, 0))
+			e.operations = append(e.operations, clientv3.OpPut(intentKey, schema.EncodeValue(intent)))
 		}
 	case CommitHome, DisplaceHome, CommitExtra:
 		if isReferenced {
@@ -123,7 +122,7 @@ func (e *placementEditor) apply(edit Edit) error {
 		if err := e.addCopy(edit); err != nil {
 			return err
 		}
-		e.conditions = append(e.conditions, hasRevision(intentKey, intentRevision))
+		e.conditions = append(e.conditions, kv.HasRevision(intentKey, intentRevision))
 		e.operations = append(e.operations, clientv3.OpDelete(intentKey))
 	case RestoreHome:
 		if index := slices.Index(e.Extras, target); index >= 0 {
@@ -177,7 +176,7 @@ func (e *placementEditor) addCopy(edit Edit) error {
 
 func (e *placementEditor) buildChange(graceEnd time.Time) *change {
 	if e.needsGeneration || e.extrasChanged {
-		e.Generation, e.ReplicaSection = e.Generation+1, EncodeReplicaSection(&e.Placement)
+		e.Generation, e.ReplicaSection = e.Generation+1, schema.EncodeReplicaSection(&e.Placement)
 		e.operations = append(e.operations, putRecord(&e.Record))
 	}
 	if e.extrasChanged {
@@ -198,34 +197,23 @@ func replaceExtras(reference video.Reference, extras []video.Copy) clientv3.Op {
 	if fragments := slices.DeleteFunc(slices.Clone(extras), video.Copy.IsReplica); len(fragments) > 0 {
 		return putExtras(reference, 0, fragments)
 	}
-	return clientv3.OpDelete(formatExtrasKey(reference, 0))
+	return clientv3.OpDelete(schema.FormatExtrasKey(reference, 0))
 }
 
 // AbortCopy retires the copy if its intent still exists, after which it can never be committed.
 func (l *Leadership) AbortCopy(ctx context.Context, intent CopyIntent) error {
 	shard, key := l.getShard(intent.Reference.ID), intent.formatKey()
 	return l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
-		revision, err := shard.readValue(ctx, key, &CopyIntent{})
+		revision, err := shard.ReadValue(ctx, key, &CopyIntent{})
 		if err != nil || revision == 0 {
 			return nil, err
 		}
 		retirement := Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: l.Now()}
-		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
+		return &change{conditions: []clientv3.Cmp{kv.HasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
 	})
 }
 
 // ScanCopyIntents visits the open copy intents of a shard.
 func (c *Catalog) ScanCopyIntents(ctx context.Context, shardIndex int, visit func(CopyIntent) error) error {
-	return scanValues(ctx, c.shards[shardIndex], copyIntentPrefix, func(_ *mvccpb.KeyValue, intent CopyIntent) error { return visit(intent) })
-}
-
-// scanValues is shard.scan for values that encodeValue wrote.
-func scanValues[Value any](ctx context.Context, shard *shard, prefix string, visit func(*mvccpb.KeyValue, Value) error) error {
-	return shard.scan(ctx, prefix, func(entry *mvccpb.KeyValue) error {
-		var value Value
-		if err := decodeValue(entry, &value); err != nil {
-			return err
-		}
-		return visit(entry, value)
-	})
+	return kv.ScanValues(ctx, c.Shards[shardIndex], schema.CopyIntentPrefix, func(_ *mvccpb.KeyValue, intent CopyIntent) error { return visit(intent) })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/election"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -84,10 +85,10 @@ func TestDeposedControllerChangesNoShard(t *testing.T) {
 	require.True(t, paused.Fence.Precedes(successor.Fence))
 	for shardIndex, record := range records {
 		require.NoError(t, successor.ResumeDeletion(t.Context(), shardIndex))
-		require.ErrorIs(t, applyEdit(t, paused, record, catalog.Edit{Kind: catalog.CommitHome, Copy: target, Home: record.Homes[0]}), catalog.ErrDeposed)
+		require.ErrorIs(t, applyEdit(t, paused, record, catalog.Edit{Kind: catalog.CommitHome, Copy: target, Home: record.Homes[0]}), election.ErrDeposed)
 	}
-	require.ErrorIs(t, paused.Maintain(t.Context()), catalog.ErrDeposed)
-	require.ErrorIs(t, paused.Resign(t.Context()), catalog.ErrDeposed)
+	require.ErrorIs(t, paused.Maintain(t.Context()), election.ErrDeposed)
+	require.ErrorIs(t, paused.Resign(t.Context()), election.ErrDeposed)
 	leaderName, err := store.GetLeaderName(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "controller-1", leaderName)

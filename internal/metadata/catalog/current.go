@@ -8,6 +8,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // maxCreationLead is how far a gateway's clock may put a new version ahead of the cluster's time.
@@ -22,7 +24,7 @@ type currentVersion struct {
 }
 
 func (s *shard) readCurrent(ctx context.Context, id string) (currentVersion, error) {
-	results, err := s.readComplete(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(deletionPrefix+id))
+	results, err := s.readComplete(ctx, clientv3.OpGet(schema.CurrentPrefix+id), clientv3.OpGet(schema.DeletionPrefix+id))
 	if err != nil {
 		return currentVersion{}, err
 	}
@@ -30,11 +32,11 @@ func (s *shard) readCurrent(ctx context.Context, id string) (currentVersion, err
 }
 
 func decodeCurrent(record, deletion []*mvccpb.KeyValue) (current currentVersion, err error) {
-	if current.deletionRevision, err = decodeOptionalValue(deletion, &current.deletedAt); err != nil || len(record) == 0 {
+	if current.deletionRevision, err = schema.DecodeOptionalValue(deletion, &current.deletedAt); err != nil || len(record) == 0 {
 		return current, err
 	}
 	current.record, current.revision = &video.Record{}, record[0].ModRevision
-	return current, decodeRecord(record[0], current.record)
+	return current, schema.DecodeRecord(record[0], current.record)
 }
 
 // orderCreation makes the CreatedAt of a new version follow the deletion and the current version,
@@ -57,7 +59,7 @@ func (v currentVersion) orderCreation(created *video.Record, now time.Time) {
 
 // isDeleted reports whether retained precedes the last deletion, which was interrupted before it purged it.
 func (v currentVersion) isDeleted(retained *video.Record) bool {
-	order := encodeTime(v.deletedAt)
+	order := schema.EncodeTime(v.deletedAt)
 	return v.record == nil || retained.GetCommitOrder() <= order && order < v.record.GetCommitOrder()
 }
 
@@ -77,6 +79,6 @@ func (v currentVersion) swap(next *change, successor *video.Record, retainUntil 
 		v.record.ExpiresAt = retainUntil
 		next.operations = append(next.operations, putRecord(v.record))
 	}
-	next.conditions = append(next.conditions, hasRevision(currentPrefix+successor.ID, v.revision), hasRevision(deletionPrefix+successor.ID, v.deletionRevision))
+	next.conditions = append(next.conditions, kv.HasRevision(schema.CurrentPrefix+successor.ID, v.revision), kv.HasRevision(schema.DeletionPrefix+successor.ID, v.deletionRevision))
 	next.operations = append(next.operations, putRecord(successor))
 }

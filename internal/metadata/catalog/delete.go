@@ -9,6 +9,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // DeleteVideo is DeleteVideoIf without a precondition.
@@ -50,7 +53,7 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 		if err := d.completeDelete(ctx, d.id, d.needsNotices()); err != nil {
 			return err
 		}
-		return cmp.Or(d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, ErrNotFound))
+		return cmp.Or(d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, kv.ErrNotFound))
 	} else if err != nil {
 		return err
 	}
@@ -70,7 +73,7 @@ func (c *Catalog) completeDelete(ctx context.Context, id string, needsNotices bo
 // removeDeletedPremiere first publishes the delete, which the absence of the premiere would show.
 func (c *Catalog) removeDeletedPremiere(ctx context.Context, id string, followsOwnDelete bool) error {
 	_, err := c.readPremiere(ctx, id)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return nil
 	} else if err == nil {
 		err = c.getShard(id).publishWrites(ctx, id)
@@ -83,9 +86,9 @@ func (c *Catalog) removeDeletedPremiere(ctx context.Context, id string, followsO
 
 func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	shard, now := d.getShard(d.id), d.Now()
-	reads := []clientv3.Op{clientv3.OpGet(currentPrefix + d.id), clientv3.OpGet(deletionPrefix + d.id), clientv3.OpGet(extrasPrefix+d.id+"/", clientv3.WithPrefix())}
+	reads := []clientv3.Op{clientv3.OpGet(schema.CurrentPrefix + d.id), clientv3.OpGet(schema.DeletionPrefix + d.id), clientv3.OpGet(schema.ExtrasPrefix+d.id+"/", clientv3.WithPrefix())}
 	results, err := shard.readComplete(ctx, reads...)
-	if d.isDuringRebuild = errors.Is(err, ErrRebuilding) && d.precondition == (video.Precondition{}); d.isDuringRebuild {
+	if d.isDuringRebuild = errors.Is(err, registry.ErrRebuilding) && d.precondition == (video.Precondition{}); d.isDuringRebuild {
 		results, err = shard.readComplete(bypassRebuildGate(ctx), reads...)
 	}
 	if err != nil {
@@ -100,13 +103,13 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 		return nil, err
 	}
 
-	next := &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+d.id, current.revision), hasRevision(deletionPrefix+d.id, current.deletionRevision)}}
-	order := max(encodeTime(current.deletedAt), cmp.Or(d.salvagedOrder, encodeTime(now)))
+	next := &change{conditions: []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+d.id, current.revision), kv.HasRevision(schema.DeletionPrefix+d.id, current.deletionRevision)}}
+	order := max(schema.EncodeTime(current.deletedAt), cmp.Or(d.salvagedOrder, schema.EncodeTime(now)))
 	if d.isDuringRebuild {
 		if err := checkChallenge(ctx); err != nil {
 			return nil, err
 		}
-		order = max(order, encodeTime(now.Add(takedownOrderMargin)))
+		order = max(order, schema.EncodeTime(now.Add(takedownOrderMargin)))
 		if err := d.addTakedown(ctx, next, d.id); err != nil {
 			return nil, err
 		}

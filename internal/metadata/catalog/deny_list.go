@@ -7,6 +7,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -16,16 +17,16 @@ const denyListFormatLevel = 5
 // formatDenyListKey returns the key of a video.DenyList. It has the form of the patterns of the zero version,
 // so that every release backs it up and routes it, and no removal of a version deletes it.
 func formatDenyListKey(id string) string {
-	return formatVersionKey(publicPrefix, video.Reference{ID: id})
+	return schema.FormatVersionKey(schema.PublicPrefix, video.Reference{ID: id})
 }
 
 func putDenyList(id string, list *video.DenyList) clientv3.Op {
-	return clientv3.OpPut(formatDenyListKey(id), encodeValue(list))
+	return clientv3.OpPut(formatDenyListKey(id), schema.EncodeValue(list))
 }
 
 // isDenyListSupported reads the registry unless a NodeWatcher has seen the level, because that may not have run yet.
 func (c *Catalog) isDenyListSupported(ctx context.Context) (bool, error) {
-	if c.formatLevel.Load() >= denyListFormatLevel {
+	if c.GetFormatLevel() >= denyListFormatLevel {
 		return true, nil
 	}
 	nodes, err := c.ListNodes(ctx)

@@ -10,12 +10,12 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
-	// editQueuePrefix + <id>/<time of arrival><random> holds the time at which an edit last renewed its entry.
-	editQueuePrefix     = "edit-queue/"
 	editRenewalInterval = time.Second
 	editEntryLifetime   = 5 * time.Second
 	editPollInterval    = 50 * time.Millisecond
@@ -33,7 +33,7 @@ type EditTicket struct {
 
 // NewEditTicket returns a ticket that is not in the queue. The caller must release it.
 func (c *Catalog) NewEditTicket(id string) *EditTicket {
-	return &EditTicket{catalog: c, shard: c.getShard(id), prefix: editQueuePrefix + id + "/"}
+	return &EditTicket{catalog: c, shard: c.getShard(id), prefix: schema.EditQueuePrefix + id + "/"}
 }
 
 // Enqueue makes later edits wait for this one. It is idempotent.
@@ -43,10 +43,10 @@ func (t *EditTicket) Enqueue() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.key, t.stopRenewal = fmt.Sprintf("%s%016x%s", t.prefix, t.catalog.Now().UnixNano(), rand.Text()), cancel
-	t.applyOperation(clientv3.OpPut(t.key, encodeValue(t.catalog.Now())))
+	t.applyOperation(clientv3.OpPut(t.key, schema.EncodeValue(t.catalog.Now())))
 	t.renewal.Go(func() {
 		for wait.Sleep(ctx, editRenewalInterval) { // The condition keeps a new catalog empty for its restore.
-			t.applyOperation(clientv3.OpPut(t.key, encodeValue(t.catalog.Now())), clientv3.Compare(clientv3.ModRevision(t.key), ">", 0))
+			t.applyOperation(clientv3.OpPut(t.key, schema.EncodeValue(t.catalog.Now())), clientv3.Compare(clientv3.ModRevision(t.key), ">", 0))
 		}
 	})
 }
@@ -72,9 +72,9 @@ func (t *EditTicket) WaitForPredecessors(ctx context.Context) error {
 
 // hasPredecessor also deletes the entries of gateways that have died or are paused.
 func (t *EditTicket) hasPredecessor(ctx context.Context) (found bool) {
-	_ = scanValues(ctx, t.shard, t.prefix, func(entry *mvccpb.KeyValue, renewedAt time.Time) error {
+	_ = kv.ScanValues(ctx, t.shard.Shard, t.prefix, func(entry *mvccpb.KeyValue, renewedAt time.Time) error {
 		if key := string(entry.Key); t.catalog.Now().Sub(renewedAt).Abs() > editEntryLifetime {
-			t.applyOperation(clientv3.OpDelete(key), hasRevision(key, entry.ModRevision))
+			t.applyOperation(clientv3.OpDelete(key), kv.HasRevision(key, entry.ModRevision))
 		} else if t.key == "" || key < t.key {
 			found = true
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -26,7 +27,7 @@ func TestLeaderHasTheStoredFenceAfterADelayedWrite(t *testing.T) {
 	for _, readCount := range []int{1, 2} {
 		client, remainingCount := startEmptyCatalog(t, 1), 0
 		var sendDelayedWrite func() bool
-		client.InterceptNextWrite(ErrUnavailable, func(send func() bool) { sendDelayedWrite, remainingCount = send, readCount })
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) { sendDelayedWrite, remainingCount = send, readCount })
 		wasApplied := false
 		client.shards[0].KV = observedKV{client.shards[0].KV, func() {
 			if remainingCount--; remainingCount == 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -34,7 +35,7 @@ func requirePatterns(t *testing.T, client *catalog.Catalog, record *video.Record
 
 // loseNextResponse applies the next write of client, and calls interleave before client learns of that.
 func loseNextResponse(t *testing.T, client *catalog.Catalog, interleave func()) {
-	client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+	client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 		require.True(t, send())
 		interleave()
 	})
@@ -46,17 +47,17 @@ func TestOutcomeOfATimedOutWriteIsExact(t *testing.T) {
 
 	t.Run("lost delete of a version that is replaced and purged", func(t *testing.T) {
 		first := commitNewVersion(t, other, "delete")
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(func() bool) {
 			commitNewVersion(t, other, first.ID)
 			require.NoError(t, other.PurgeVersion(ctx, first.Reference()))
 		})
 		require.NoError(t, client.DeleteVideo(ctx, first.ID))
 		_, err := other.GetVideo(ctx, first.ID)
-		require.ErrorIs(t, err, catalog.ErrNotFound)
+		require.ErrorIs(t, err, kv.ErrNotFound)
 	})
 	t.Run("lost rollback that another client performs", func(t *testing.T) {
 		first, second := commitNewVersion(t, other, "rollback"), commitNewVersion(t, other, "rollback")
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(func() bool) {
 			_, _, err := other.RollBack(ctx, first.Reference(), newIfMatch(second), time.Hour)
 			require.NoError(t, err)
 		})
@@ -86,7 +87,7 @@ func TestOutcomeOfATimedOutWriteIsExact(t *testing.T) {
 		loseNextResponse(t, client, func() { require.NoError(t, other.DeletePremiere(ctx, "premiere")) })
 		require.NoError(t, client.PutPremiere(ctx, video.Premiere{VideoID: "premiere", ExpectedViewers: 1}))
 		_, err := other.GetPremiere(ctx, "premiere")
-		require.ErrorIs(t, err, catalog.ErrNotFound)
+		require.ErrorIs(t, err, kv.ErrNotFound)
 	})
 	t.Run("drain that is followed by its cancellation", func(t *testing.T) {
 		node, _, err := other.RegisterNode(ctx, cluster.Node{Name: "storage", Role: cluster.RoleStorage})

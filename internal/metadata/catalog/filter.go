@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
@@ -40,14 +42,14 @@ func (c *Catalog) FilterVideos(ctx context.Context, after string, isMatch func(i
 	for pageSize := firstFilterPageSize; ; pageSize = min(2*pageSize, maxFilterPageSize) {
 		pages, matches := make([][]string, len(c.shards)), make([][]string, len(c.shards))
 		err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) (err error) {
-			pages[shard.index], matches[shard.index], err = shard.listVideoIDs(ctx, after, pageSize, isMatch)
+			pages[shard.Index], matches[shard.Index], err = shard.listVideoIDs(ctx, after, pageSize, isMatch)
 			return err
 		})
 		if err != nil {
 			return result, err
 		}
 		// The round is complete up to the first ID at which a page or the list of matches is cut off.
-		matchedIDs, after = slices.Sorted(slices.Values(slices.Concat(append(matches, matchedIDs)...))), lastKey
+		matchedIDs, after = slices.Sorted(slices.Values(slices.Concat(append(matches, matchedIDs)...))), schema.LastKey
 		if len(matchedIDs) >= limits.MatchCount {
 			after = matchedIDs[limits.MatchCount-1]
 		}
@@ -60,7 +62,7 @@ func (c *Catalog) FilterVideos(ctx context.Context, after string, isMatch func(i
 		for _, page := range pages {
 			result.ScannedCount += countThrough(page, after)
 		}
-		if after == lastKey {
+		if after == schema.LastKey {
 			break
 		}
 		if len(matchedIDs) == limits.MatchCount || result.ScannedCount >= limits.ScannedCount || time.Since(startedAt) >= limits.Duration {
@@ -79,16 +81,16 @@ func countThrough(sortedIDs []string, last string) int {
 }
 
 func (s *shard) listVideoIDs(ctx context.Context, after string, limit int, isMatch func(id, sourceName string) bool) (ids, matchedIDs []string, err error) {
-	keys := getPrefixRange(currentPrefix)
-	keys.start += after + "\x00"
-	entries, err := s.readPage(ctx, keys.newRequest(), limit)
+	keys := kv.GetPrefixRange(schema.CurrentPrefix)
+	keys.Start += after + "\x00"
+	entries, err := s.readPage(ctx, keys.NewRequest(), limit)
 	ids = make([]string, len(entries))
 	for index, entry := range entries {
 		var record video.Record
-		if len(entry.Value) > 0 && entry.Value[0]&sourceNameFlag != 0 {
-			_ = decodeRecord(entry, &record) // An undecodable record fails only a filter that its ID satisfies.
+		if len(entry.Value) > 0 && entry.Value[0]&schema.SourceNameFlag != 0 {
+			_ = schema.DecodeRecord(entry, &record) // An undecodable record fails only a filter that its ID satisfies.
 		}
-		if ids[index] = parseVideoID(entry.Key); isMatch(ids[index], record.SourceName) {
+		if ids[index] = schema.ParseVideoID(entry.Key); isMatch(ids[index], record.SourceName) {
 			matchedIDs = append(matchedIDs, ids[index])
 		}
 	}
@@ -102,7 +104,7 @@ func (c *Catalog) getExistingVideos(ctx context.Context, ids []string) ([]*video
 	group.SetLimit(concurrentLookups)
 	for index, id := range ids {
 		group.Go(func() (err error) {
-			if placements[index], err = c.GetVideo(ctx, id); errors.Is(err, ErrNotFound) {
+			if placements[index], err = c.GetVideo(ctx, id); errors.Is(err, kv.ErrNotFound) {
 				return nil
 			}
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
@@ -21,7 +22,7 @@ func loadNumberedVideos(t testing.TB, client *catalog.Catalog, count int) (sorte
 		sortedIDs = append(sortedIDs, fmt.Sprintf("Nature-Episode-%07d", index))
 		records = append(records, catalogtest.NewRecord(sortedIDs[index], 1))
 	}
-	require.NoError(t, client.LoadRecords(t.Context(), slices.Values(records)))
+	require.NoError(t, backup.LoadRecords(t.Context(), client, slices.Values(records)))
 	return sortedIDs
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -21,5 +21,5 @@ func TestFullShardRefusesOnlyChanges(t *testing.T) {
 	refuseNextWrite = func(func() bool) { client.InterceptNextWrite(rpctypes.ErrGRPCNoSpace, refuseNextWrite) }
 	refuseNextWrite(nil)
 	require.NoError(t, client.SetDataDirectories(ctx, node.Name, node.ID, directories))
-	require.ErrorIs(t, client.SetDataDirectories(ctx, node.Name, node.ID, nil), catalog.ErrUnavailable)
+	require.ErrorIs(t, client.SetDataDirectories(ctx, node.Name, node.ID, nil), kv.ErrUnavailable)
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -11,20 +10,16 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// historyKey gets a new random value whenever a shard may have lost commits, before a rebuild reads
-// any marker. Unlike the incarnation, it cannot repeat when the operator's clock is wrong.
-const historyKey = "c/history"
-
-var errHistoryChanged = fmt.Errorf("%w: the catalog was recovered during the write, which it may lack: repeat the request", ErrUnavailable)
-
-func beginHistory() clientv3.Op { return clientv3.OpPut(historyKey, rand.Text()) }
+var errHistoryChanged = fmt.Errorf("%w: the catalog was recovered during the write, which it may lack: repeat the request", kv.ErrUnavailable)
 
 // history identifies a part of a shard's life in which it lost no commit.
 type history struct {
-	id          string // the value of historyKey, or "" before the first loss
+	id          string // the value of HistoryKey, or "" before the first loss
 	incarnation uint64
 	// requiresRange is set by a takedown, which is acknowledged only once every removal of its video has reached its range.
 	requiresRange bool
@@ -42,12 +37,12 @@ func getHistory(ctx context.Context) *history {
 
 // withHistory returns a context with the present history of the shard, which it reads with read.
 func withHistory(ctx context.Context, read func(context.Context, ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error)) (context.Context, error) {
-	results, _, err := read(ctx, clientv3.OpGet(historyKey), clientv3.OpGet(fenceKey))
+	results, _, err := read(ctx, clientv3.OpGet(schema.HistoryKey), clientv3.OpGet(schema.FenceKey))
 	if err != nil {
 		return nil, err
 	}
 	var fence cluster.Fence
-	_, err = decodeOptionalValue(results[1], &fence)
+	_, err = schema.DecodeOptionalValue(results[1], &fence)
 	current := &history{incarnation: fence.Incarnation}
 	if len(results[0]) > 0 {
 		current.id = string(results[0][0].Value)
@@ -57,13 +52,13 @@ func withHistory(ctx context.Context, read func(context.Context, ...clientv3.Op)
 
 func (h *history) isUnchanged() clientv3.Cmp {
 	if h.id == "" {
-		return hasRevision(historyKey, 0)
+		return kv.HasRevision(schema.HistoryKey, 0)
 	}
-	return clientv3.Compare(clientv3.Value(historyKey), "=", h.id)
+	return clientv3.Compare(clientv3.Value(schema.HistoryKey), "=", h.id)
 }
 
 func (s *shard) checkHistory(ctx context.Context, expected *history) error {
-	id, _, err := s.readRawValue(ctx, historyKey)
+	id, _, err := s.ReadRawValue(ctx, schema.HistoryKey)
 	if err == nil && id != expected.id {
 		return errHistoryChanged
 	}
@@ -75,7 +70,7 @@ func (s *shard) checkHistory(ctx context.Context, expected *history) error {
 // one has begun, the shard rejects the remaining transactions of write, and the storage nodes reject its markers.
 func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(context.Context) error) error {
 	shard := c.getShard(id)
-	ctx, err := withHistory(ctx, shard.readWithRevision)
+	ctx, err := withHistory(ctx, shard.ReadWithRevision)
 	if err != nil {
 		return err
 	}
@@ -83,10 +78,10 @@ func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(contex
 		return cmp.Or(shard.checkHistory(ctx, getHistory(ctx)), err)
 	} else if getHistory(ctx).hasPendingWrite.Load() {
 		ctx = context.WithoutCancel(ctx)
-	} else if errors.Is(err, ErrUnavailable) {
+	} else if errors.Is(err, kv.ErrUnavailable) {
 		return err
 	}
-	if err == nil || errors.Is(err, ErrNotFound) { // The delete of an absent video is acknowledged too.
+	if err == nil || errors.Is(err, kv.ErrNotFound) { // The delete of an absent video is acknowledged too.
 		err = cmp.Or(c.writeRequestMarker(ctx, id), err)
 	}
 	return cmp.Or(shard.publishWrites(ctx, id), err)

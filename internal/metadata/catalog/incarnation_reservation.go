@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // incarnationReservation is the part of a shard that keeps the markers of a lost catalog out of its successor. Until a rebuild ends, no
@@ -21,7 +22,7 @@ func (r *incarnationReservation) reserve(ctx context.Context, c *Catalog, videoI
 	if current == nil || current.id == "" || r.historyID.Load() == current.id {
 		return nil
 	}
-	if state, err := c.readControlState(ctx); err != nil || state.isIncomplete() {
+	if state, err := c.ReadControlState(ctx); err != nil || state.IsIncomplete() {
 		marker := newMarker(video.Reference{ID: videoID})
 		marker.ReservingHistory = xxh3.HashString(current.id)
 		if err := c.markerWriter(ctx, MarkerBatch{VideoID: videoID, Markers: []video.Marker{marker}, Incarnation: &current.incarnation, RosterLimit: c.GetRosterLimit()}); err != nil {
@@ -38,7 +39,7 @@ func (r *incarnationReservation) reserve(ctx context.Context, c *Catalog, videoI
 // ListHistoryHashes returns the video.Marker.ReservingHistory of each shard.
 func (c *Catalog) ListHistoryHashes(ctx context.Context) (hashes []uint64, err error) {
 	for _, shard := range c.shards {
-		id, _, err := shard.readRawValue(ctx, historyKey)
+		id, _, err := shard.ReadRawValue(ctx, schema.HistoryKey)
 		if err != nil {
 			return nil, err
 		}

@@ -8,8 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/election"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -45,7 +49,7 @@ func countTakedowns(t *testing.T, client *catalog.Catalog) (count int) {
 func beginRebuildWithTakedowns(t *testing.T, client *catalog.Catalog, count int) {
 	require.NoError(t, client.BeginIncarnation(t.Context()))
 	for index := range count {
-		require.ErrorIs(t, client.DeleteVideo(t.Context(), fmt.Sprint("video-", index)), catalog.ErrNotFound)
+		require.ErrorIs(t, client.DeleteVideo(t.Context(), fmt.Sprint("video-", index)), kv.ErrNotFound)
 	}
 	require.Equal(t, count, countTakedowns(t, client))
 }
@@ -69,10 +73,10 @@ func TestFirstWriteOfAnIncarnationDeposesTheController(t *testing.T) {
 	client := store.Connect()
 	require.NoError(t, client.BeginIncarnation(t.Context()))
 	leadership := electRebuildController(t, client)
-	require.NoError(t, leadership.UpdateRebuildState(t.Context(), func(state *catalog.RebuildState) { state.PartitionCount = 5 }))
+	require.NoError(t, leadership.UpdateRebuildState(t.Context(), func(state *registry.RebuildState) { state.PartitionCount = 5 }))
 	interruptRebuildCommand(t, store)
-	err := leadership.UpdateRebuildState(t.Context(), func(state *catalog.RebuildState) { state.AppliedPartitionCount = 3 })
-	require.ErrorIs(t, err, catalog.ErrDeposed)
+	err := leadership.UpdateRebuildState(t.Context(), func(state *registry.RebuildState) { state.AppliedPartitionCount = 3 })
+	require.ErrorIs(t, err, election.ErrDeposed)
 }
 
 func TestNoNodeIsDrainedOrRemovableDuringARecovery(t *testing.T) {
@@ -83,7 +87,7 @@ func TestNoNodeIsDrainedOrRemovableDuringARecovery(t *testing.T) {
 	_, err = client.UpdateNode(ctx, "storage-0", func(node *cluster.Node) error { node.Mode = cluster.ModeDrained; return nil })
 	require.NoError(t, err)
 	store.CloseShards()
-	require.ErrorIs(t, client.RemoveNode(ctx, "storage-0", func(cluster.Node) error { return nil }), catalog.ErrRebuilding)
+	require.ErrorIs(t, client.RemoveNode(ctx, "storage-0", func(cluster.Node) error { return nil }), registry.ErrRebuilding)
 	require.NoError(t, client.BeginIncarnation(ctx))
 	node, err := client.GetNode(ctx, "storage-0")
 	require.NoError(t, err)
@@ -91,11 +95,11 @@ func TestNoNodeIsDrainedOrRemovableDuringARecovery(t *testing.T) {
 }
 
 func TestRebuildRefusesAnIncompleteRestore(t *testing.T) {
-	var backup bytes.Buffer
-	_, err := memoryetcd.Start(t, 1).Connect().WriteBackup(t.Context(), "cluster", &backup)
+	var archive bytes.Buffer
+	_, err := backup.Write(t.Context(), memoryetcd.Start(t, 1).Connect(), "cluster", &archive)
 	require.NoError(t, err)
 	store := memoryetcd.Start(t, 1)
-	_, err = store.Connect().RestoreBackup(cancelAfterNextWrite(t, store), "cluster", &backup)
+	_, err = backup.Restore(cancelAfterNextWrite(t, store), store.Connect(), "cluster", &archive)
 	require.Error(t, err)
 	require.ErrorContains(t, store.Connect().BeginIncarnation(t.Context()), "initialize empty data directories")
 }

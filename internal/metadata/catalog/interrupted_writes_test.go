@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -43,7 +44,7 @@ func TestFirstAttemptThatOutlastsItsReceiptHasNoEffect(t *testing.T) {
 
 func TestRefusalThatARetryHasSeenOutlastsItsReceipt(t *testing.T) {
 	client := catalogtest.Start(t, 1)
-	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"), catalog.ErrNotFound)
+	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"), kv.ErrNotFound)
 	_, err := client.ResumeWrite(newAttemptContext(t, time.Now()), "pilot")
 	require.NoError(t, err)
 	later := commitNewVersion(t, client, "pilot")
@@ -59,7 +60,7 @@ func TestInterruptedDeleteRemovesThePremiere(t *testing.T) {
 	interruptAfterCommit(t, client, func() error { return client.DeleteVideo(ctx, "pilot") })
 	finishDeletes(t, client)
 	_, err := client.GetPremiere(ctx, "pilot")
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 }
 
 func TestFinishedDeleteKeepsALaterPremiereOfAnEarlierRelease(t *testing.T) {
@@ -70,7 +71,7 @@ func TestFinishedDeleteKeepsALaterPremiereOfAnEarlierRelease(t *testing.T) {
 	loseNextResponse(t, client, func() { commitNewVersion(t, client, "pilot") })
 	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
 	_, err := client.GetPremiere(ctx, "pilot")
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 
 	require.NoError(t, client.PutPremiere(ctx, premiere))
 	finishDeletes(t, client)
@@ -81,7 +82,7 @@ func TestFinishedDeleteKeepsALaterPremiereOfAnEarlierRelease(t *testing.T) {
 func TestAnnouncementForADeletedVideoKeepsTheLaterPremiere(t *testing.T) {
 	client, ctx := catalogtest.Start(t, 1), t.Context()
 	deleted := commitNewVersion(t, client, "pilot")
-	client.InterceptNextWrite(catalog.ErrUnavailable, func(func() bool) {
+	client.InterceptNextWrite(kv.ErrUnavailable, func(func() bool) {
 		require.NoError(t, client.DeleteVideo(ctx, "pilot"))
 		later := commitNewVersion(t, client, "pilot")
 		require.NoError(t, client.PutPremiere(ctx, video.Premiere{VideoID: "pilot", ExpectedViewers: 2, VideoCreatedAt: later.CreatedAt}))
@@ -90,7 +91,7 @@ func TestAnnouncementForADeletedVideoKeepsTheLaterPremiere(t *testing.T) {
 	stored, err := client.GetPremiere(ctx, "pilot")
 	require.NoError(t, err)
 	require.Equal(t, 2, stored.ExpectedViewers)
-	require.ErrorIs(t, announcementErr, catalog.ErrNotFound)
+	require.ErrorIs(t, announcementErr, kv.ErrNotFound)
 }
 
 func TestInterruptedPurgeRefusesRollbacksAndIsFinished(t *testing.T) {
@@ -106,7 +107,7 @@ func TestInterruptedPurgeRefusesRollbacksAndIsFinished(t *testing.T) {
 	_, remaining, err := client.ListVersions(ctx, "pilot")
 	require.NoError(t, err)
 	_, _, err = client.RollBack(ctx, remaining[0].Reference(), video.Precondition{}, time.Hour)
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 	later := commitNewVersion(t, client, "pilot")
 	_, _, err = client.RollBack(ctx, kept.Reference(), video.Precondition{}, time.Hour)
 	require.NoError(t, err)
@@ -191,8 +192,8 @@ func TestRollbackAfterAnInterruptedDeleteIsNotFoundDespiteItsPrecondition(t *tes
 	retained, current := commitNewVersion(t, client, "pilot"), commitNewVersion(t, client, "pilot")
 	interruptAfterCommit(t, client, func() error { return client.DeleteVideo(ctx, "pilot") })
 	_, _, err := client.RollBack(ctx, retained.Reference(), newIfMatch(current), time.Hour)
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 	finishDeletes(t, client)
 	_, _, err = client.RollBack(ctx, retained.Reference(), newIfMatch(current), time.Hour)
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 }

@@ -4,15 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // MaxListLimit is the largest page of ListVideos.
@@ -28,20 +28,20 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 	shardLimit := min(limit, 2*limit/len(c.shards)+8)
 	var listed []*video.Placement
 	for len(listed) < limit {
-		keys := keyRange{start: currentPrefix + max(prefix, after+"\x00"), end: clientv3.GetPrefixRangeEnd(currentPrefix + prefix)}
-		if keys.start >= keys.end || after == lastKey {
+		keys := kv.Range{Start: schema.CurrentPrefix + max(prefix, after+"\x00"), End: clientv3.GetPrefixRangeEnd(schema.CurrentPrefix + prefix)}
+		if keys.Start >= keys.End || after == schema.LastKey {
 			break
 		}
 		pages := make([][]*video.Placement, len(c.shards))
 		err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) (err error) {
-			pages[shard.index], err = shard.listVideos(ctx, keys, shardLimit)
+			pages[shard.Index], err = shard.listVideos(ctx, keys, shardLimit)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 		// The round is complete up to the first ID at which a shard's page was cut off.
-		after = lastKey
+		after = schema.LastKey
 		for _, page := range pages {
 			if len(page) == shardLimit {
 				after = min(after, page[shardLimit-1].ID)
@@ -58,15 +58,15 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 	return listed[:min(limit, len(listed))], nil
 }
 
-func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
-	records, err := s.readPage(ctx, keys.newRequest(), limit)
+func (s *shard) listVideos(ctx context.Context, keys kv.Range, limit int) ([]*video.Placement, error) {
+	records, err := s.readPage(ctx, keys.NewRequest(), limit)
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}
 	// "a-1/" sorts before "a/", so the bounds are those of the keys, not of the first and last ID.
 	extrasKeys := make([]string, len(records))
 	for index, record := range records {
-		extrasKeys[index] = extrasPrefix + parseVideoID(record.Key) + "/"
+		extrasKeys[index] = schema.ExtrasPrefix + schema.ParseVideoID(record.Key) + "/"
 	}
 	response, err := s.Get(ctx, slices.Min(extrasKeys), clientv3.WithRange(clientv3.GetPrefixRangeEnd(slices.Max(extrasKeys))))
 	if err != nil {
@@ -78,7 +78,7 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 	}
 	page := make([]*video.Placement, len(records))
 	for index, record := range records {
-		stored, err := decodeVersion(record, extras[parseVideoID(record.Key)])
+		stored, err := decodeVersion(record, extras[schema.ParseVideoID(record.Key)])
 		if err != nil {
 			return nil, err
 		}
@@ -89,27 +89,15 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 
 // readPage returns the first limit entries of a range of current records.
 func (s *shard) readPage(ctx context.Context, request *pb.RangeRequest, limit int) (page []*mvccpb.KeyValue, err error) {
-	err = s.runPublishedRead(ctx, func(ctx context.Context) (_ []keyRange, err error) {
+	err = s.runPublishedRead(ctx, func(ctx context.Context) (_ []kv.Range, err error) {
 		// A page also shows that the IDs between its records are absent.
-		pending := keyRange{pendingPrefix + strings.TrimPrefix(string(request.Key), currentPrefix), getPrefixRange(pendingPrefix).end}
-		if page, err = s.receivePage(ctx, request, limit); len(page) == limit {
-			pending.end = getPendingRange(parseVideoID(page[limit-1].Key)).end
-		} else if end, hasEnd := strings.CutPrefix(string(request.RangeEnd), currentPrefix); hasEnd {
-			pending.end = pendingPrefix + end
+		pending := kv.Range{Start: schema.PendingPrefix + strings.TrimPrefix(string(request.Key), schema.CurrentPrefix), End: kv.GetPrefixRange(schema.PendingPrefix).End}
+		if page, err = s.ReceivePage(ctx, request, limit); len(page) == limit {
+			pending.End = getPendingRange(schema.ParseVideoID(page[limit-1].Key)).End
+		} else if end, hasEnd := strings.CutPrefix(string(request.RangeEnd), schema.CurrentPrefix); hasEnd {
+			pending.End = schema.PendingPrefix + end
 		}
-		return []keyRange{pending}, err
+		return []kv.Range{pending}, err
 	})
 	return page, err
-}
-
-// receivePage is hedged like a lookup.
-func (s *shard) receivePage(ctx context.Context, request *pb.RangeRequest, limit int) ([]*mvccpb.KeyValue, error) {
-	pageContext := metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
-	return readHedged(pageContext, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
-		err = receiveRange(ctx, member, request, func(chunk []*mvccpb.KeyValue) bool {
-			page = append(page, chunk...)
-			return len(page) < limit
-		})
-		return page[:min(limit, len(page))], err
-	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -25,7 +26,7 @@ func TestRebuildRefusesRetriesOfEarlierTakedowns(t *testing.T) {
 	client.SetClock(func() time.Time { return time.Now().Add(2 * time.Hour) })
 	hideContext := catalog.WithAttempt(t.Context(), catalog.NewAttempt("hide", sentAt.Add(time.Hour)))
 	require.NoError(t, client.HideDuringRebuild(hideContext, "pilot", patterns))
-	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot"), catalog.ErrNotFound)
+	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot"), kv.ErrNotFound)
 }
 
 func TestRetryAfterARebuildIgnoresTheClockOfItsCommand(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // removalCheckpoint is no version. v0.7.0 stored it as a removal, which expires like the others.
@@ -26,7 +28,7 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	if err := c.getShard(id).publishWrites(ctx, id); err != nil {
 		return err
 	}
-	minOrder, current := encodeTime(c.Now().Add(-maxRewrittenRemovalAge)), state.GetCurrent()
+	minOrder, current := schema.EncodeTime(c.Now().Add(-maxRewrittenRemovalAge)), state.GetCurrent()
 	batch := MarkerBatch{VideoID: id, Markers: slices.DeleteFunc(state.listWitnessMarkers(), func(marker video.Marker) bool {
 		// The short marker of a retained version's patterns hides all its files, unless a node has the long one.
 		return marker.RemovalOrder > 0 && marker.RemovalOrder < minOrder || hasLongPatterns(marker) && (current == nil || marker.Key.Version != current.Version)
@@ -41,7 +43,7 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 // It scans all notices of the shard, because their keys have no video ID.
 func (c *Catalog) ListNoticeMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool) (map[string][]video.Marker, error) {
 	byID := map[string][]video.Marker{}
-	return byID, scanValues(SkipUndecodableKeys(ctx, func(*DecodeError) {}), c.shards[shardIndex], purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
+	return byID, kv.ScanValues(schema.SkipUndecodableKeys(ctx, func(*schema.DecodeError) {}), c.Shards[shardIndex], schema.PurgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
 		if id := notice.Reference.ID; isSelected(id) {
 			byID[id] = append(byID[id], notice.listMarkers(false)...)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -119,7 +120,7 @@ func TestRepeatedTakedownMarksItsPurgeNotice(t *testing.T) {
 			require.ErrorIs(t, takeDown(t.Context(), store), writeErr)
 			writeErr = nil
 			if err := takeDown(t.Context(), store); err != nil {
-				require.ErrorIs(t, err, catalog.ErrNotFound)
+				require.ErrorIs(t, err, kv.ErrNotFound)
 			}
 			require.Contains(t, markedEvents, event)
 		})

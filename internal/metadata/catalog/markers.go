@@ -11,6 +11,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // maxMarkerBatchBytes bounds one call of a MarkerWriter, but for its last marker.
@@ -18,7 +21,7 @@ const maxMarkerBatchBytes = 4 << 20
 
 var (
 	// ErrTooFewMarkers means that a write is committed, but would not survive the loss of the catalog.
-	ErrTooFewMarkers = fmt.Errorf("%w: a write is pending, because too few storage nodes stored its marker: repeat the request", ErrUnavailable)
+	ErrTooFewMarkers = fmt.Errorf("%w: a write is pending, because too few storage nodes stored its marker: repeat the request", kv.ErrUnavailable)
 	// ErrTooFewInRange is the ErrTooFewMarkers of a removal that would survive, but that a gateway without metadata may miss.
 	ErrTooFewInRange = fmt.Errorf("%w", ErrTooFewMarkers)
 )
@@ -31,8 +34,8 @@ type MarkerBatch struct {
 	Homes          []video.Copy
 	OmitsWitnesses bool
 	// Incarnation is that in which a client's write began, or nil.
-	Incarnation *uint64     `cbor:"-"`
-	RosterLimit RosterLimit `cbor:"-"`
+	Incarnation *uint64              `cbor:"-"`
+	RosterLimit registry.RosterLimit `cbor:"-"`
 	// RebuiltIncarnation, unless nil, receives a cluster.Roster.RebuiltIncarnation that every later rebuild finds.
 	RebuiltIncarnation *uint64 `cbor:"-"`
 	// HasHomeQuorum, unless nil, receives whether the Homes alone have stored enough markers for a rebuild.
@@ -77,7 +80,7 @@ func (c *Catalog) CheckMarkerQuorum(ctx context.Context) error {
 	marker := newMarker(video.Reference{ID: video.NewVersion().String()})
 	marker.Request = &video.UsedRequest{}
 	if err := c.writeMarkers(ctx, MarkerBatch{VideoID: marker.VideoID, Markers: []video.Marker{marker}}); err != nil {
-		return fmt.Errorf("%w: too few storage nodes can store markers", ErrUnavailable)
+		return fmt.Errorf("%w: too few storage nodes can store markers", kv.ErrUnavailable)
 	}
 	return nil
 }
@@ -114,7 +117,7 @@ func (c *Catalog) enableMarkerRepair(ctx context.Context, reference video.Refere
 			return nil, err
 		}
 		return &change{
-			conditions: []clientv3.Cmp{version.isUnchanged(), hasRevision(formatVersionKey(publicPrefix, reference), 0)},
+			conditions: []clientv3.Cmp{version.isUnchanged(), kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, reference), 0)},
 			operations: putPublicPatterns(reference, []string{}, patternOrder{Order: 1}),
 		}, nil
 	})
@@ -131,7 +134,7 @@ func NewRecordMarker(record *video.Record) video.Marker {
 		marker.CommitOrder = record.GetCommitOrder()
 	}
 	withoutReplicas.ReplicaSection = ""
-	marker.Record = []byte(encodeRecord(&withoutReplicas))
+	marker.Record = []byte(schema.EncodeRecord(&withoutReplicas))
 	return marker
 }
 
@@ -151,7 +154,7 @@ func newDeletionMarker(id string, order uint64) video.Marker {
 // DecodeMarkerRecord returns the record in a marker that has one.
 func DecodeMarkerRecord(marker *video.Marker) (*video.Record, error) {
 	record := &video.Record{}
-	if err := decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + marker.VideoID), Value: marker.Record}, record); err != nil {
+	if err := schema.DecodeRecord(&mvccpb.KeyValue{Key: []byte(schema.CurrentPrefix + marker.VideoID), Value: marker.Record}, record); err != nil {
 		return nil, err
 	}
 	return record, nil
@@ -194,13 +197,13 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 // the markers beside the fragments do not imply: deletions, purges, rollbacks, public files, hidings and notices.
 func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool, visit func(id string, markers []video.Marker)) error {
 	shard := c.shards[shardIndex]
-	ids, err := shard.findVideoIDs(ctx, publicPrefix, replacedPrefix, deletionPrefix)
+	ids, err := shard.findVideoIDs(ctx, schema.PublicPrefix, schema.ReplacedPrefix, schema.DeletionPrefix)
 	if err != nil {
 		return err
 	}
 	maps.DeleteFunc(ids, func(id string, _ bool) bool { return !isSelected(id) })
 	for batch := range slices.Chunk(slices.Collect(maps.Keys(ids)), statesPerRead) {
-		err := ProcessDecodableItems(ctx, batch, func(ids []string) error {
+		err := schema.ProcessDecodableItems(ctx, batch, func(ids []string) error {
 			states, err := shard.readVideoStates(ctx, ids)
 			for _, state := range states {
 				visit(state.ID, state.listWitnessMarkers())
@@ -211,8 +214,8 @@ func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSele
 			return err
 		}
 	}
-	err = scanValues(ctx, shard, hidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
-		if id := parseVideoID(entry.Key); hiding.IsApplied && isSelected(id) {
+	err = kv.ScanValues(ctx, shard.Shard, schema.HidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
+		if id := schema.ParseVideoID(entry.Key); hiding.IsApplied && isSelected(id) {
 			visit(id, newHidingBatch(id, &hiding).Markers)
 		}
 		return nil
@@ -220,7 +223,7 @@ func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSele
 	if err != nil {
 		return err
 	}
-	return scanValues(ctx, shard, purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
+	return kv.ScanValues(ctx, shard.Shard, schema.PurgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
 		if isSelected(notice.Reference.ID) {
 			visit(notice.Reference.ID, notice.listMarkers(false))
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -11,6 +10,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
@@ -22,27 +23,6 @@ const (
 	// A scan of at most maxUnqueuedNodes does not wait for the full scans in progress.
 	maxUnqueuedNodes = 16
 )
-
-// IsRecordKey reports whether key holds a current or a replaced record.
-func IsRecordKey(key []byte) bool {
-	return bytes.HasPrefix(key, []byte(currentPrefix)) || bytes.HasPrefix(key, []byte(replacedPrefix))
-}
-
-// VisitRecordNodes visits the node of each home and read replica in a record. It is for a metadata
-// member, which indexes its own database.
-func VisitRecordNodes(entry *mvccpb.KeyValue, visit func(video.NodeID)) error {
-	var placement video.Placement
-	if err := decodeRecord(entry, &placement.Record); err != nil {
-		return err
-	}
-	err := decodeReplicaSection(entry.Key, &placement)
-	for _, copies := range [...][]video.Copy{placement.Homes[:], placement.Extras} {
-		for _, stored := range copies {
-			visit(stored.Node)
-		}
-	}
-	return err
-}
 
 // ScanNodePlacements is ScanPlacements for the versions with a copy on one of nodes. Its cost is
 // proportional to their number (journal/node-index.md).
@@ -57,9 +37,9 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 		}
 	}
 	isOnSelectedNode := func(stored video.Copy) bool { return int(stored.Node) < len(isSelected) && isSelected[stored.Node] }
-	shard, scan := c.shards[shardIndex], c.scanSnapshot
+	shard, scan := c.shards[shardIndex], c.ScanSnapshot
 	if len(nodes) <= maxUnqueuedNodes {
-		scan = streamSnapshot
+		scan = kv.StreamSnapshot
 	}
 	extras, err := shard.readExtras(ctx)
 	if err != nil {
@@ -69,7 +49,7 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 	if err != nil {
 		return err
 	}
-	err = scan(scanContext, shard, recordRange, extras.decodePlacements(func(placement *video.Placement) error {
+	err = scan(scanContext, shard.Shard, recordRange, extras.decodePlacements(func(placement *video.Placement) error {
 		if !slices.ContainsFunc(placement.Homes[:], isOnSelectedNode) && !slices.ContainsFunc(placement.Extras, isOnSelectedNode) {
 			return nil
 		}
@@ -79,7 +59,7 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 	if err != nil {
 		return err
 	}
-	return ProcessDecodableItems(ctx, slices.Collect(maps.Keys(remaining)), func(references []video.Reference) error {
+	return schema.ProcessDecodableItems(ctx, slices.Collect(maps.Keys(remaining)), func(references []video.Reference) error {
 		placements, err := c.GetVersions(ctx, shardIndex, references)
 		for _, placement := range placements {
 			if err == nil && placement != nil {
@@ -94,12 +74,12 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 func (e entriesByVideo) selectVersions(ctx context.Context, matches func(video.Copy) bool) (map[video.Reference]bool, error) {
 	selected := map[video.Reference]bool{}
 	for _, entries := range e {
-		err := visitAll(ctx, entries, func(entry *mvccpb.KeyValue) error {
-			copies, err := appendCopies(nil, entry)
+		err := kv.VisitAll(ctx, entries, func(entry *mvccpb.KeyValue) error {
+			copies, err := schema.AppendCopies(nil, entry)
 			if err != nil {
 				return err
 			}
-			reference, err := parseVersionKey(entry.Key)
+			reference, err := schema.ParseVersionKey(entry.Key)
 			if err == nil && slices.ContainsFunc(copies, matches) {
 				selected[reference] = true
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -47,16 +48,16 @@ func TestRegistrationKeepsSettingsAndRefusesConflicts(t *testing.T) {
 	require.Equal(t, draining, again)
 
 	_, err = registerStorage(ctx, client, first.Name, 9)
-	require.ErrorIs(t, err, catalog.ErrNodeConflict)
+	require.ErrorIs(t, err, registry.ErrNodeConflict)
 	_, err = registerStorage(ctx, client, "storage-1", first.ID)
-	require.ErrorIs(t, err, catalog.ErrNodeConflict)
+	require.ErrorIs(t, err, registry.ErrNodeConflict)
 	_, _, err = client.RegisterNode(ctx, cluster.Node{Name: first.Name, Role: cluster.RoleGateway})
-	require.ErrorIs(t, err, catalog.ErrNodeConflict)
+	require.ErrorIs(t, err, registry.ErrNodeConflict)
 
 	_, err = registerStorage(ctx, client, "storage-unknown", 9)
 	require.NoError(t, err)
 	_, err = registerStorage(ctx, client, "storage-new", 0)
-	require.ErrorIs(t, err, catalog.ErrRebuilding)
+	require.ErrorIs(t, err, registry.ErrRebuilding)
 	catalogtest.CompleteRebuild(t, client)
 	next, err := registerStorage(ctx, client, "storage-new", 0)
 	require.NoError(t, err)

@@ -7,10 +7,10 @@ import (
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-)
 
-// originPrefix + <hash of the directory>/<id> holds an Origin. The hash selects the shard, as an ID does.
-const originPrefix = "origin/"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+)
 
 // Origin is the stored form of api.Origin. It has no recovery marker.
 type Origin struct {
@@ -21,7 +21,7 @@ type Origin struct {
 
 func (c *Catalog) locateOrigins(directory string) (_ *shard, prefix string) {
 	hash := fmt.Sprintf("%.12x", sha256.Sum256([]byte(directory)))
-	return c.getShard(hash), originPrefix + hash + "/"
+	return c.getShard(hash), schema.OriginPrefix + hash + "/"
 }
 
 // PutOrigin replaces the origin of a video in directory. The video need not exist.
@@ -30,17 +30,17 @@ func (c *Catalog) PutOrigin(ctx context.Context, directory string, origin Origin
 	if _, err := shard.readComplete(ctx); err != nil {
 		return err
 	}
-	return shard.setValue(ctx, prefix+origin.ID, encodeValue(origin))
+	return shard.SetValue(ctx, prefix+origin.ID, schema.EncodeValue(origin))
 }
 
 // ListOrigins returns, in ID order, up to limit origins in directory whose ID is greater than after.
 func (c *Catalog) ListOrigins(ctx context.Context, directory, after string, limit int) (origins []Origin, err error) {
 	shard, prefix := c.locateOrigins(directory)
-	errPageFull, keys := errors.New("page is full"), getPrefixRange(prefix)
-	keys.start += after + "\x00"
-	err = shard.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+	errPageFull, keys := errors.New("page is full"), kv.GetPrefixRange(prefix)
+	keys.Start += after + "\x00"
+	err = shard.ScanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
 		origin := Origin{ID: string(entry.Key[len(prefix):])}
-		if err := decodeValue(entry, &origin); err != nil {
+		if err := schema.DecodeValue(entry, &origin); err != nil {
 			return err
 		} else if origins = append(origins, origin); len(origins) == limit {
 			return errPageFull

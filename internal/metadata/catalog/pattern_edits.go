@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
@@ -22,14 +24,14 @@ const (
 	maxBytesPerEdit    = 1400 << 10
 	// maxConcurrentMarkerWrites bounds the versions of one edit whose markers are in flight.
 	maxConcurrentMarkerWrites = 8
-	// An edit starts again after a conflict until it has made minEditPassCount passes and callTimeout has passed.
+	// An edit starts again after a conflict until it has made minEditPassCount passes and CallTimeout has passed.
 	minEditPassCount = 5
 )
 
 // ErrEditTooLarge means that an edit, which has had no effect, does not fit one transaction.
 var ErrEditTooLarge = errors.New("the change of public files is too large for one transaction")
 
-var errEditConflict = fmt.Errorf("%w: concurrent writes keep changing the video or its public files", ErrUnavailable)
+var errEditConflict = fmt.Errorf("%w: concurrent writes keep changing the video or its public files", kv.ErrUnavailable)
 
 // VersionPatterns is a current or retained version with the patterns of its video.PublicFiles.
 type VersionPatterns struct {
@@ -104,7 +106,7 @@ func (c *Catalog) EditFiles(ctx context.Context, id string, precondition video.P
 			if err == nil {
 				err = c.commitFileEdit(ctx, id, files, conditions)
 			}
-			if !errors.Is(err, errEditConflict) || passCount >= minEditPassCount && time.Since(startedAt) > callTimeout {
+			if !errors.Is(err, errEditConflict) || passCount >= minEditPassCount && time.Since(startedAt) > kv.CallTimeout {
 				return err
 			}
 		}
@@ -117,14 +119,14 @@ func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition vide
 	results, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(formatDenyListKey(id)))
 	if err != nil {
 		return nil, nil, err
-	} else if _, err := decodeOptionalValue(results[0], &files.DenyList); err != nil {
+	} else if _, err := schema.DecodeOptionalValue(results[0], &files.DenyList); err != nil {
 		return nil, nil, err
 	}
 	current, retained, err := shard.readVersions(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	} else if current.record == nil {
-		return nil, nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+		return nil, nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
 	} else if err := precondition.Check(current.record); err != nil {
 		return nil, nil, err
 	} else if files.CanExtendDenyList, err = c.isDenyListSupported(ctx); err != nil {
@@ -140,7 +142,7 @@ func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition vide
 	if files.DenyList.Sequence == 0 {
 		files.DenyList.IsIncomplete = slices.ContainsFunc(files.Versions, func(version VersionPatterns) bool { return version.IsEdited() })
 	}
-	return files, []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasNoWriteAfter(publicPrefix+id+"/", revision)}, err
+	return files, []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+id, current.revision), kv.HasNoWriteAfter(schema.PublicPrefix+id+"/", revision)}, err
 }
 
 // changesDenyList creates a list with the first edit, even an empty one, so that later hides are known to be on it.
@@ -162,7 +164,7 @@ func (c *Catalog) prepareFileEdit(ctx context.Context, id string, files *FileEdi
 		if hasPatterns = hasPatterns || len(version.stored.patterns) > 0; slices.Equal(version.Patterns, version.stored.patterns) && (!version.IsExplicit || version.IsEdited()) {
 			continue
 		}
-		writes, recordKey := c.replacePatterns(&version.stored, version.Record, version.Patterns, c.needsNotices()).operations, formatRecordKey(version.Record)
+		writes, recordKey := c.replacePatterns(&version.stored, version.Record, version.Patterns, c.needsNotices()).operations, schema.FormatRecordKey(version.Record)
 		operations = append(operations, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)}, writes, nil))
 		batch := version.stored.newMarkerBatch(version.Record)
 		if batches, byteCount = append(batches, batch), byteCount+len(recordKey)+countOperationBytes(writes); version.Record != current {
@@ -178,10 +180,10 @@ func (c *Catalog) prepareFileEdit(ctx context.Context, id string, files *FileEdi
 	if byteCount += countOperationBytes(next.operations); len(next.markers.Markers) > 0 { // v0.7.0 may have committed the record without its marker.
 		next.markers.Markers = append(next.markers.Markers, NewRecordMarker(current))
 	}
-	if byteCount+len(encodeValue(next.markers)) > maxBytesPerEdit { // A marker without its long patterns hides all files of its version.
+	if byteCount+len(schema.EncodeValue(next.markers)) > maxBytesPerEdit { // A marker without its long patterns hides all files of its version.
 		laterBatches, next.markers.Markers = batches, slices.DeleteFunc(next.markers.Markers, hasLongPatterns)
 	}
-	if byteCount += len(encodeValue(next.markers)); byteCount > maxBytesPerEdit || len(operations) > maxVersionsPerEdit {
+	if byteCount += len(schema.EncodeValue(next.markers)); byteCount > maxBytesPerEdit || len(operations) > maxVersionsPerEdit {
 		return nil, nil, fmt.Errorf("%w: it has %d bytes in %d versions of video %q, expected at most %d in %d: purge its retained versions first",
 			ErrEditTooLarge, byteCount, len(operations), id, maxBytesPerEdit, maxVersionsPerEdit)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -47,7 +48,7 @@ func TestCurrentPatternsAreFromOneRevision(t *testing.T) {
 		return stored, err
 	}
 	_, err := readDuring(func() { require.NoError(t, writer.DeleteVideo(ctx, "pilot")) })
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 	stored, err := readDuring(func() { commitPublicVersions(t, writer, 1, "stills") })
 	require.NoError(t, err)
 	require.Equal(t, []string{"stills"}, stored.Patterns)

@@ -14,47 +14,43 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// A commit stores its markers in a pending key. To publish the write is to send them to the storage nodes, and
-// to delete that key. Any process may do that, and must before it acts on the write (journal/pending-writes.md).
 const (
-	// pendingPrefix + <id>!<random> holds a MarkerBatch.
-	pendingPrefix = "pending/"
-	// unspreadPrefix replaces pendingPrefix in the key of a published removal that has received ErrTooFewInRange.
-	unspreadPrefix = "unspread/"
 	// pendingSeparator precedes every character of an ID, so the keys are in the order of their IDs.
 	pendingSeparator          = "!"
 	maxConcurrentPublications = 32
 )
 
 func putPendingWrite(batch MarkerBatch) clientv3.Op {
-	return clientv3.OpPut(pendingPrefix+batch.VideoID+pendingSeparator+rand.Text(), encodeValue(batch))
+	return clientv3.OpPut(schema.PendingPrefix+batch.VideoID+pendingSeparator+rand.Text(), schema.EncodeValue(batch))
 }
 
-func getPendingRange(id string) keyRange {
-	return getPrefixRange(pendingPrefix + id + pendingSeparator)
+func getPendingRange(id string) kv.Range {
+	return kv.GetPrefixRange(schema.PendingPrefix + id + pendingSeparator)
 }
 
 func parsePendingID(key []byte) string {
-	id, _, _ := strings.Cut(parseVideoID(key), pendingSeparator)
+	id, _, _ := strings.Cut(schema.ParseVideoID(key), pendingSeparator)
 	return id
 }
 
 // listPendingRanges returns the ranges of the videos whose keys, of the form <prefix><id>[/...], operations read.
-func listPendingRanges(operations []clientv3.Op) (ranges []keyRange) {
+func listPendingRanges(operations []clientv3.Op) (ranges []kv.Range) {
 	for _, operation := range operations {
-		if id := parseVideoID(operation.KeyBytes()); id != "" {
+		if id := schema.ParseVideoID(operation.KeyBytes()); id != "" {
 			ranges = append(ranges, getPendingRange(id))
 		}
 	}
-	slices.SortFunc(ranges, func(a, b keyRange) int { return strings.Compare(a.start, b.start) })
+	slices.SortFunc(ranges, func(a, b kv.Range) int { return strings.Compare(a.Start, b.Start) })
 	return slices.Compact(ranges)
 }
 
-func listRangeReads(ranges []keyRange, options ...clientv3.OpOption) (reads []clientv3.Op) {
+func listRangeReads(ranges []kv.Range, options ...clientv3.OpOption) (reads []clientv3.Op) {
 	for _, keys := range ranges {
-		reads = append(reads, clientv3.OpGet(keys.start, append(options, clientv3.WithRange(keys.end))...))
+		reads = append(reads, clientv3.OpGet(keys.Start, append(options, clientv3.WithRange(keys.End))...))
 	}
 	return reads
 }
@@ -62,7 +58,7 @@ func listRangeReads(ranges []keyRange, options ...clientv3.OpOption) (reads []cl
 // readPublished implements readComplete. It publishes the pending writes of the videos that it has read, unless
 // the caller is a rebuild, which answers no client, or runs within runConfirmed, which publishes them at its end.
 func (s *shard) readPublished(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
-	var ranges []keyRange
+	var ranges []kv.Range
 	if getHistory(ctx) == nil && ctx.Value(rebuildBypassKey{}) == nil {
 		ranges = listPendingRanges(operations)
 	}
@@ -72,7 +68,7 @@ func (s *shard) readPublished(ctx context.Context, operations ...clientv3.Op) ([
 	} else if len(slices.Concat(results[len(operations):]...)) == 0 {
 		return results[:len(operations)], nil
 	}
-	err = s.runPublishedRead(ctx, func(ctx context.Context) (_ []keyRange, err error) {
+	err = s.runPublishedRead(ctx, func(ctx context.Context) (_ []kv.Range, err error) {
 		results, err = s.readPublished(ctx, operations...)
 		return ranges, err
 	})
@@ -81,7 +77,7 @@ func (s *shard) readPublished(ctx context.Context, operations ...clientv3.Op) ([
 
 // runPublishedRead runs read, and then publishes the pending writes in the ranges that it returns. If it returns
 // nil, the catalog was complete, and all that read has seen of their videos survives its loss.
-func (s *shard) runPublishedRead(ctx context.Context, read func(context.Context) ([]keyRange, error)) error {
+func (s *shard) runPublishedRead(ctx context.Context, read func(context.Context) ([]kv.Range, error)) error {
 	ctx, err := withHistory(WithAttempt(ctx, nil), s.readCompleteWithRevision)
 	if err != nil {
 		return err
@@ -121,18 +117,18 @@ func (c *Catalog) PublishAbandonedWrites(ctx context.Context, shardIndex int, pr
 		}
 		return nil
 	}
-	err := cmp.Or(c.shards[shardIndex].scan(ctx, pendingPrefix, addKey), c.shards[shardIndex].scan(ctx, unspreadPrefix, addKey))
+	err := cmp.Or(c.shards[shardIndex].Scan(ctx, schema.PendingPrefix, addKey), c.shards[shardIndex].Scan(ctx, schema.UnspreadPrefix, addKey))
 	var publications errgroup.Group
 	publications.SetLimit(maxConcurrentPublications)
 	for id := range isAbandoned {
-		publications.Go(func() error { return SkipDecodeError(ctx, c.PublishPendingWrites(ctx, id)) })
+		publications.Go(func() error { return schema.SkipDecodeError(ctx, c.PublishPendingWrites(ctx, id)) })
 	}
 	return keys, cmp.Or(err, publications.Wait())
 }
 
 // ListPendingVideos returns the IDs of a shard that have a pending write.
 func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[string]bool, error) {
-	results, err := c.shards[shardIndex].read(ctx, clientv3.OpGet(pendingPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	results, err := c.shards[shardIndex].Read(ctx, clientv3.OpGet(schema.PendingPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
 	isPending := map[string]bool{}
 	for _, entry := range slices.Concat(results...) {
 		isPending[parsePendingID(entry.Key)] = true
@@ -142,18 +138,18 @@ func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[st
 
 // publishWrites publishes the pending writes of id. It must run within runConfirmed.
 func (s *shard) publishWrites(ctx context.Context, id string) error {
-	ranges := []keyRange{getPendingRange(id)}
+	ranges := []kv.Range{getPendingRange(id)}
 	if getHistory(ctx).requiresRange {
-		ranges = append(ranges, getPrefixRange(unspreadPrefix+id+pendingSeparator))
+		ranges = append(ranges, kv.GetPrefixRange(schema.UnspreadPrefix+id+pendingSeparator))
 	}
 	return s.forEachPendingVideo(bypassRebuildGate(ctx), ranges, s.publishEntries)
 }
 
 // forEachPendingVideo calls publish with the entries of each video in ranges, in commit order. It
 // returns errHistoryChanged unless the shard has the history of ctx, in which an absent key proves a publication.
-func (s *shard) forEachPendingVideo(ctx context.Context, ranges []keyRange, publish func(context.Context, []*mvccpb.KeyValue) error) error {
+func (s *shard) forEachPendingVideo(ctx context.Context, ranges []kv.Range, publish func(context.Context, []*mvccpb.KeyValue) error) error {
 	// An empty catalog has the history of one that was never lost, so the read must refuse it.
-	results, _, err := s.readCompleteWithRevision(ctx, append(listRangeReads(ranges), clientv3.OpGet(historyKey))...)
+	results, _, err := s.readCompleteWithRevision(ctx, append(listRangeReads(ranges), clientv3.OpGet(schema.HistoryKey))...)
 	if err != nil {
 		return err
 	} else if string(append(results[len(ranges)], nil)[0].GetValue()) != getHistory(ctx).id {
@@ -170,7 +166,7 @@ func (s *shard) forEachPendingVideo(ctx context.Context, ranges []keyRange, publ
 	for _, entries := range byID {
 		publications.Go(func() error {
 			if err := ctx.Err(); err != nil {
-				return s.members.newUnavailableError(err)
+				return s.NewUnavailableError(err)
 			}
 			return publish(ctx, entries)
 		})
@@ -184,7 +180,7 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 		return fmt.Errorf("%w (video %q; this process sends no markers)", ErrTooFewMarkers, parsePendingID(entries[0].Key))
 	}
 	var rangeErr error
-	for chunk := range slices.Chunk(entries, entriesPerBatch/2) {
+	for chunk := range slices.Chunk(entries, kv.EntriesPerBatch/2) {
 		batches, err := s.decodeBatches(ctx, chunk)
 		for index := 0; index < len(batches) && err == nil; index++ {
 			if err = s.catalog.writeCommitMarkers(ctx, batches[index]); errors.Is(err, ErrTooFewInRange) {
@@ -210,10 +206,10 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 func newPublication(entries []*mvccpb.KeyValue, isRangeComplete bool) *change {
 	next := &change{}
 	for _, entry := range entries {
-		if suffix, isPending := strings.CutPrefix(string(entry.Key), pendingPrefix); isRangeComplete {
+		if suffix, isPending := strings.CutPrefix(string(entry.Key), schema.PendingPrefix); isRangeComplete {
 			next.operations = append(next.operations, clientv3.OpDelete(string(entry.Key)))
 		} else if isPending {
-			next.operations = append(next.operations, clientv3.OpDelete(string(entry.Key)), clientv3.OpPut(unspreadPrefix+suffix, string(entry.Value)))
+			next.operations = append(next.operations, clientv3.OpDelete(string(entry.Key)), clientv3.OpPut(schema.UnspreadPrefix+suffix, string(entry.Value)))
 		}
 	}
 	return next
@@ -224,7 +220,7 @@ func newPublication(entries []*mvccpb.KeyValue, isRangeComplete bool) *change {
 func (s *shard) decodeBatches(ctx context.Context, entries []*mvccpb.KeyValue) (batches []MarkerBatch, err error) {
 	for _, entry := range entries {
 		var batch MarkerBatch
-		if decodeValue(entry, &batch) != nil {
+		if schema.DecodeValue(entry, &batch) != nil {
 			state, err := s.catalog.GetVideoState(bypassRebuildGate(ctx), parsePendingID(entry.Key))
 			if err != nil {
 				return nil, err

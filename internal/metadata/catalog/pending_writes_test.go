@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -87,7 +89,7 @@ func TestNoAnswerRevealsAPendingWrite(t *testing.T) {
 		"listing": func(f *pendingFixture) error { return getError(f.reader.ListVideos(f.Context(), "", "", 10)) },
 		"search":  func(f *pendingFixture) error { return getError(f.reader.SearchVideos(f.Context(), "", "PI", 10)) },
 		"backup": func(f *pendingFixture) error {
-			return getError(f.reader.WriteBackup(f.Context(), "cluster", io.Discard))
+			return getError(backup.Write(f.Context(), f.reader, "cluster", io.Discard))
 		},
 		"filter": func(f *pendingFixture) error {
 			return getError(f.reader.FilterVideos(f.Context(), "", func(string, string) bool { return true }, catalog.FilterLimits{MatchCount: 10}))
@@ -115,9 +117,9 @@ func TestNoAnswerRevealsAPendingWrite(t *testing.T) {
 				runWithPendingFixture(t, func(f *pendingFixture) {
 					require.ErrorIs(f, write(catalog.WithAttempt(f.Context(), catalog.NewAttempt("key", time.Time{})), f), catalog.ErrTooFewMarkers)
 					f.readerFails.Store(true)
-					require.ErrorIs(f, read(f), catalog.ErrUnavailable)
+					require.ErrorIs(f, read(f), kv.ErrUnavailable)
 					f.readerFails.Store(false)
-					require.NotErrorIs(f, read(f), catalog.ErrUnavailable)
+					require.NotErrorIs(f, read(f), kv.ErrUnavailable)
 					require.NotEmpty(f, f.markers)
 					require.NotNil(f, f.markers[0].Request, "the idempotency key must survive with the write")
 					isPending, err := f.reader.ListPendingVideos(f.Context(), 0)
@@ -155,8 +157,8 @@ func TestPendingDeleteKeepsThePremiere(t *testing.T) {
 			f.failDelete()
 			require.NoError(f, getError(f.reader.GetPremiere(f.Context(), "pilot")))
 		}
-		require.ErrorIs(f, f.reader.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
-		require.ErrorIs(f, getError(f.reader.GetPremiere(f.Context(), "pilot")), catalog.ErrNotFound)
+		require.ErrorIs(f, f.reader.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
+		require.ErrorIs(f, getError(f.reader.GetPremiere(f.Context(), "pilot")), kv.ErrNotFound)
 	})
 }
 
@@ -181,7 +183,7 @@ func TestReaderRefusesAWriteThatARecoveryMayHaveMissed(t *testing.T) {
 			f.store.CloseShards()
 			return nil
 		})
-		require.ErrorIs(f, getError(f.reader.GetVideo(f.Context(), "pilot")), catalog.ErrUnavailable)
+		require.ErrorIs(f, getError(f.reader.GetVideo(f.Context(), "pilot")), kv.ErrUnavailable)
 	})
 }
 
@@ -197,7 +199,7 @@ func TestRemovalThatMissesItsRangeIsVisibleButNotAcknowledged(t *testing.T) {
 		})
 		f.failDelete()
 		removalCount = 0
-		require.ErrorIs(f, getError(f.writer.GetVideo(f.Context(), "pilot")), catalog.ErrNotFound)
+		require.ErrorIs(f, getError(f.writer.GetVideo(f.Context(), "pilot")), kv.ErrNotFound)
 		require.NoError(f, catalogtest.Commit(f.Context(), f.writer, catalogtest.NewRecord("pilot", 1)))
 		require.Zero(f, removalCount, "a reader or an upload must not wait for the range")
 		require.ErrorIs(f, f.writer.PublishPendingWrites(f.Context(), "pilot"), catalog.ErrTooFewMarkers)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -17,10 +18,10 @@ func TestViewCountsSurviveARestoreIntoOtherShards(t *testing.T) {
 		expected[fmt.Sprint("part-", index)] = []byte{byte(index)}
 	}
 	require.NoError(t, electRebuildController(t, source).SavePopularity(ctx, expected))
-	var backup bytes.Buffer
-	_, err := source.WriteBackup(ctx, "cluster", &backup)
+	var archive bytes.Buffer
+	_, err := backup.Write(ctx, source, "cluster", &archive)
 	require.NoError(t, err)
-	_, err = target.RestoreBackup(ctx, "cluster", &backup)
+	_, err = backup.Restore(ctx, target, "cluster", &archive)
 	require.NoError(t, err)
 
 	requireParts := func() {

@@ -12,15 +12,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-const (
-	// premiereChangePrefix + <id> exists in shard 0 from a change of the video's premiere until the
-	// controller has read it. It holds the video.Premiere, without viewers after a deletion.
-	premiereChangePrefix = "premiere-change/"
-	// premiereChangesPerWrite keeps a transaction within etcd's 128 operations.
-	premiereChangesPerWrite = 100
-)
+// premiereChangesPerWrite keeps a transaction within etcd's 128 operations.
+const premiereChangesPerWrite = 100
 
 // PutPremiere creates or replaces the announced peak of premiere.VideoID.
 func (c *Catalog) PutPremiere(ctx context.Context, premiere video.Premiere) error {
@@ -51,7 +48,7 @@ func (c *Catalog) PutPremiereIf(ctx context.Context, premiere video.Premiere, pr
 // A premiere without VideoCreatedAt belongs to the current video, unless followsOwnDelete: the caller has just committed a delete.
 func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string, followsOwnDelete bool) error {
 	premiere, err := c.readPremiere(ctx, id)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
@@ -61,7 +58,7 @@ func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string, follows
 	} else {
 		_, err = c.GetVideoSince(ctx, id, premiere.VideoCreatedAt)
 	}
-	if !errors.Is(err, ErrNotFound) {
+	if !errors.Is(err, kv.ErrNotFound) {
 		return err
 	}
 	// The history in ctx is that of the video's shard.
@@ -70,7 +67,7 @@ func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string, follows
 
 // FinishAnnouncement repeats the last step of PutPremiereIf, whose caller may have ended before its commit.
 func (l *Leadership) FinishAnnouncement(ctx context.Context, id string) error {
-	return SkipDecodeError(ctx, l.removeOrphanedPremiere(ctx, id, false))
+	return schema.SkipDecodeError(ctx, l.removeOrphanedPremiere(ctx, id, false))
 }
 
 // checkPremieresLoaded fails while a restore may still add premieres. A rebuild adds none.
@@ -79,7 +76,7 @@ func (c *Catalog) checkPremieresLoaded(ctx context.Context) error {
 	if _, err := c.shards[0].readComplete(bypassRebuildGate(ctx)); err != nil {
 		return err
 	}
-	return c.checkRestoreComplete(ctx)
+	return c.CheckRestoreComplete(ctx)
 }
 
 // DeletePremiere removes the announced peak of the video, if there is one.
@@ -102,7 +99,7 @@ func (c *Catalog) DeletePremiereIf(ctx context.Context, videoID string, precondi
 // It is idempotent, so it is not the write of an Attempt in ctx.
 func (c *Catalog) DeletePremiereIfUnchanged(ctx context.Context, expected video.Premiere) error {
 	return c.updatePremiere(WithAttempt(ctx, nil), expected.VideoID, video.Precondition{}, func(_ context.Context, stored video.Premiere) (video.Premiere, error) {
-		if encodeValue(stored) == encodeValue(expected) {
+		if schema.EncodeValue(stored) == schema.EncodeValue(expected) {
 			return video.Premiere{}, nil
 		}
 		return stored, nil
@@ -111,10 +108,10 @@ func (c *Catalog) DeletePremiereIfUnchanged(ctx context.Context, expected video.
 
 // updatePremiere stores the result of edit. The zero Premiere stands for an absent one.
 func (c *Catalog) updatePremiere(ctx context.Context, videoID string, precondition video.Precondition, edit func(ctx context.Context, stored video.Premiere) (video.Premiere, error)) error {
-	key := premierePrefix + videoID
+	key := schema.PremierePrefix + videoID
 	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
 		var stored video.Premiere
-		revision, err := c.shards[0].readValue(ctx, key, &stored)
+		revision, err := c.shards[0].ReadValue(ctx, key, &stored)
 		if err == nil {
 			err = precondition.CheckTag("the premiere", stored.FormatEntityTag())
 		}
@@ -122,19 +119,19 @@ func (c *Catalog) updatePremiere(ctx context.Context, videoID string, preconditi
 			return nil, err
 		}
 		premiere, err := edit(ctx, stored)
-		if err != nil || encodeValue(premiere) == encodeValue(stored) {
+		if err != nil || schema.EncodeValue(premiere) == schema.EncodeValue(stored) {
 			return nil, err
 		}
-		store := clientv3.OpPut(key, encodeValue(premiere))
+		store := clientv3.OpPut(key, schema.EncodeValue(premiere))
 		if premiere.VideoID == "" {
 			store, premiere.VideoID = clientv3.OpDelete(key), videoID
 		}
-		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{store, putPremiereChange(premiere)}}, nil
+		return &change{conditions: []clientv3.Cmp{kv.HasRevision(key, revision)}, operations: []clientv3.Op{store, putPremiereChange(premiere)}}, nil
 	})
 }
 
 func putPremiereChange(premiere video.Premiere) clientv3.Op {
-	return clientv3.OpPut(premiereChangePrefix+premiere.VideoID, encodeValue(premiere))
+	return clientv3.OpPut(schema.PremiereChangePrefix+premiere.VideoID, schema.EncodeValue(premiere))
 }
 
 // GetPremiere returns the announced peak of the video, or ErrNotFound.
@@ -143,16 +140,16 @@ func (c *Catalog) GetPremiere(ctx context.Context, videoID string) (video.Premie
 		return video.Premiere{}, err
 	}
 	premiere, err := c.readPremiere(ctx, videoID)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, kv.ErrNotFound) {
 		err = cmp.Or(c.checkPremieresLoaded(ctx), err)
 	}
 	return premiere, err
 }
 
 func (c *Catalog) readPremiere(ctx context.Context, videoID string) (premiere video.Premiere, err error) {
-	revision, err := c.shards[0].readValue(ctx, premierePrefix+videoID, &premiere)
+	revision, err := c.shards[0].ReadValue(ctx, schema.PremierePrefix+videoID, &premiere)
 	if err == nil && revision == 0 {
-		err = fmt.Errorf("premiere of video %q: %w", videoID, ErrNotFound)
+		err = fmt.Errorf("premiere of video %q: %w", videoID, kv.ErrNotFound)
 	}
 	return premiere, err
 }
@@ -163,11 +160,11 @@ func (c *Catalog) ListPremieres(ctx context.Context, after string, limit int, en
 	if err := c.checkPremieresLoaded(ctx); err != nil {
 		return nil, err
 	}
-	errPageFull, keys := errors.New("page is full"), getPrefixRange(premierePrefix)
-	keys.start += after + "\x00"
-	err = c.shards[0].scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+	errPageFull, keys := errors.New("page is full"), kv.GetPrefixRange(schema.PremierePrefix)
+	keys.Start += after + "\x00"
+	err = c.shards[0].ScanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
 		var premiere video.Premiere
-		if err := decodeValue(entry, &premiere); err != nil || !premiere.StartsAt.Add(premiere.Ramp).After(endsAfter) {
+		if err := schema.DecodeValue(entry, &premiere); err != nil || !premiere.StartsAt.Add(premiere.Ramp).After(endsAfter) {
 			return err
 		}
 		if premieres = append(premieres, premiere); len(premieres) == limit {
@@ -183,14 +180,14 @@ func (c *Catalog) ListPremieres(ctx context.Context, after string, limit int, en
 
 // ScanPremieres visits all announced peaks in ID order.
 func (c *Catalog) ScanPremieres(ctx context.Context, visit func(video.Premiere) error) error {
-	return scanValues(ctx, c.shards[0], premierePrefix, func(_ *mvccpb.KeyValue, premiere video.Premiere) error { return visit(premiere) })
+	return kv.ScanValues(ctx, c.Shards[0], schema.PremierePrefix, func(_ *mvccpb.KeyValue, premiere video.Premiere) error { return visit(premiere) })
 }
 
 // TakePremiereChanges visits each premiere that changed since the previous call, at least once. A
 // deleted one has no ExpectedViewers.
 func (l *Leadership) TakePremiereChanges(ctx context.Context, visit func(video.Premiere)) error {
 	var visited []*mvccpb.KeyValue
-	err := scanValues(ctx, l.shards[0], premiereChangePrefix, func(entry *mvccpb.KeyValue, premiere video.Premiere) error {
+	err := kv.ScanValues(ctx, l.Shards[0], schema.PremiereChangePrefix, func(entry *mvccpb.KeyValue, premiere video.Premiere) error {
 		visit(premiere)
 		visited = append(visited, entry)
 		return nil
@@ -199,10 +196,10 @@ func (l *Leadership) TakePremiereChanges(ctx context.Context, visit func(video.P
 		var removals []clientv3.Op
 		for _, entry := range batch {
 			key := string(entry.Key)
-			removals = append(removals, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+			removals = append(removals, clientv3.OpTxn([]clientv3.Cmp{kv.HasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
 		}
 		if err == nil {
-			err = l.applyFenced(ctx, 0, removals...)
+			err = l.ApplyFenced(ctx, 0, removals...)
 		}
 	}
 	return err

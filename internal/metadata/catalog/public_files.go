@@ -10,14 +10,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-const (
-	// patternOrderSuffix follows the key of a version's patterns, and holds their patternOrder.
-	patternOrderSuffix = "/order"
-	// maxShortPatternBytes bounds the patterns that need no second marker without them.
-	maxShortPatternBytes = 4 << 10
-)
+// maxShortPatternBytes bounds the patterns that need no second marker without them.
+const maxShortPatternBytes = 4 << 10
 
 // patternOrder is the rest of the marker of a version's last change of patterns.
 type patternOrder struct {
@@ -35,9 +33,9 @@ type storedPatterns struct {
 	denyListRevision int64
 }
 
-// areUnchanged returns the conditions that neither the patterns of reference nor the deny list have changed.
+// AreUnchanged returns the conditions that neither the patterns of reference nor the deny list have changed.
 func (s *storedPatterns) areUnchanged(reference video.Reference) []clientv3.Cmp {
-	return []clientv3.Cmp{hasRevision(formatVersionKey(publicPrefix, reference), s.revision), hasRevision(formatDenyListKey(reference.ID), s.denyListRevision)}
+	return []clientv3.Cmp{kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, reference), s.revision), kv.HasRevision(formatDenyListKey(reference.ID), s.denyListRevision)}
 }
 
 func (s *storedPatterns) getRevision() int64 {
@@ -48,8 +46,8 @@ func (s *storedPatterns) getRevision() int64 {
 }
 
 func putPublicPatterns(reference video.Reference, patterns []string, order patternOrder) []clientv3.Op {
-	key := formatVersionKey(publicPrefix, reference)
-	return []clientv3.Op{clientv3.OpPut(key, encodeValue(patterns)), clientv3.OpPut(key+patternOrderSuffix, encodeValue(order))}
+	key := schema.FormatVersionKey(schema.PublicPrefix, reference)
+	return []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(patterns)), clientv3.OpPut(key+schema.PatternOrderSuffix, schema.EncodeValue(order))}
 }
 
 // putInitialPatterns returns the operations that store the patterns of a new version, if it has any.
@@ -90,8 +88,8 @@ func repeatPatternMarkers(reference video.Reference, patterns []string, order in
 }
 
 func listPatternKeys(reference video.Reference) []string {
-	key := formatVersionKey(publicPrefix, reference)
-	return []string{key, key + patternOrderSuffix}
+	key := schema.FormatVersionKey(schema.PublicPrefix, reference)
+	return []string{key, key + schema.PatternOrderSuffix}
 }
 
 func listPatternReads(reference video.Reference) []clientv3.Op {
@@ -109,10 +107,10 @@ func (s *shard) readPatterns(ctx context.Context, reference video.Reference) (st
 
 // decodePatterns decodes the values of listPatternKeys or listPatternReads.
 func decodePatterns(results [][]*mvccpb.KeyValue) (stored storedPatterns, err error) {
-	_, orderErr := decodeOptionalValue(results[1], &stored.order)
-	stored.revision, err = decodeOptionalValue(results[0], &stored.patterns)
+	_, orderErr := schema.DecodeOptionalValue(results[1], &stored.order)
+	stored.revision, err = schema.DecodeOptionalValue(results[0], &stored.patterns)
 	if err == nil && len(results) > 2 {
-		stored.denyListRevision, err = decodeOptionalValue(results[2], &stored.denyList)
+		stored.denyListRevision, err = schema.DecodeOptionalValue(results[2], &stored.denyList)
 	}
 	return stored, errors.Join(err, orderErr)
 }
@@ -143,7 +141,7 @@ func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, 
 	}
 	stored.patterns = patterns
 	return c.addPurgeNotice(&change{
-		conditions: append(conditions, hasRevision(formatVersionKey(publicPrefix, record.Reference()), stored.revision)),
+		conditions: append(conditions, kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, record.Reference()), stored.revision)),
 		operations: putPublicPatterns(record.Reference(), stored.patterns, stored.order),
 	}, record.ID, stored.order.Notice)
 }

@@ -9,6 +9,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // An empty catalog has the history of one that was never lost, and no pending write.
@@ -17,14 +19,14 @@ func TestWriteIsNotAcknowledgedIfAnEmptyCatalogHasReplacedItsPendingKey(t *testi
 	client.confirmsShards = true
 	client.SetMarkerWriter(func(context.Context, MarkerBatch) error { return nil })
 	shard := client.shards[0]
-	require.NoError(t, shard.setValue(t.Context(), shardCountKey, encodeValue(1)))
+	require.NoError(t, shard.SetValue(t.Context(), schema.ShardCountKey, schema.EncodeValue(1)))
 	err := client.runConfirmed(t.Context(), "pilot", func(ctx context.Context) error {
 		next := &change{markers: MarkerBatch{VideoID: "pilot", Markers: []video.Marker{newDeletionMarker("pilot", 1)}}}
 		require.NoError(t, shard.update(ctx, func(context.Context) (*change, error) { return next, nil }))
-		_, err := shard.Txn(ctx).Then(clientv3.OpDelete(firstKey, clientv3.WithRange(lastKey))).Commit()
+		_, err := shard.Txn(ctx).Then(clientv3.OpDelete(schema.FirstKey, clientv3.WithRange(schema.LastKey))).Commit()
 		return err
 	})
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, kv.ErrUnavailable)
 }
 
 func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
@@ -45,11 +47,11 @@ func TestUndecodablePendingWriteIsReplacedByTheStateOfItsVideo(t *testing.T) {
 		markers = append(markers, batch.Markers...)
 		return nil
 	})
-	_, err := client.shards[0].Txn(ctx).Then(putDeletionOrder("pilot", 7), clientv3.OpPut(getPendingRange("pilot").start, "\xff")).Commit()
+	_, err := client.shards[0].Txn(ctx).Then(putDeletionOrder("pilot", 7), clientv3.OpPut(getPendingRange("pilot").Start, "\xff")).Commit()
 	require.NoError(t, err)
 	for range 2 {
 		_, err = client.GetVideo(ctx, "pilot")
-		require.ErrorIs(t, err, ErrNotFound)
+		require.ErrorIs(t, err, kv.ErrNotFound)
 		require.Equal(t, []video.Marker{newDeletionMarker("pilot", 7)}, markers)
 	}
 }

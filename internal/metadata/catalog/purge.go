@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
-	// unfinishedPurgePrefix + <id>/<random> holds an unfinishedPurge.
-	unfinishedPurgePrefix = "purging/"
 	// purgesPerWrite keeps a transaction within etcd's 128 operations.
 	purgesPerWrite      = 16
 	maxConcurrentPurges = 8
@@ -58,14 +58,14 @@ func checkNotPurged(record *video.Record, entries []*mvccpb.KeyValue) (condition
 	var lastRevision int64
 	for _, entry := range entries {
 		var unfinished unfinishedPurge
-		if err := decodeValue(entry, &unfinished); err != nil {
+		if err := schema.DecodeValue(entry, &unfinished); err != nil {
 			return condition, err
 		} else if unfinished.Purge.includesRecord(*record) {
 			return condition, fmt.Errorf("version %s of video %q was purged: %w", record.Version, record.ID, ErrVersionNotFound)
 		}
 		lastRevision = max(lastRevision, entry.ModRevision)
 	}
-	return hasNoWriteAfter(unfinishedPurgePrefix+record.ID+"/", lastRevision), nil
+	return kv.HasNoWriteAfter(schema.UnfinishedPurgePrefix+record.ID+"/", lastRevision), nil
 }
 
 func (p *Purge) setSums(records []*video.Record) {
@@ -84,7 +84,7 @@ func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVe
 			switch retained = slices.DeleteFunc(retained, purge.isExcluded); {
 			case len(retained) > 0:
 			case publicVersion == nil && current == nil:
-				return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+				return nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
 			case publicVersion != nil && current != nil && current.GetPublicVersion() == *publicVersion:
 				return nil, newVersionCurrentError(current)
 			}
@@ -126,12 +126,12 @@ func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, select
 			if next, purged, err = c.preparePurge(ctx, batches[0], c.needsNotices()); err != nil {
 				return nil, err
 			}
-			next.conditions, batches = append(next.conditions, hasRevision(currentPrefix+id, current.revision)), batches[1:]
+			next.conditions, batches = append(next.conditions, kv.HasRevision(schema.CurrentPrefix+id, current.revision)), batches[1:]
 		}
 		purge.setSums(append(slices.Concat(batches...), purged...))
 		if len(batches) > 0 {
 			unfinished := unfinishedPurge{Purge: *purge, CommittedAt: c.Now(), NeedsNotices: c.needsNotices()}
-			next.operations = append(next.operations, clientv3.OpPut(unfinishedPurgePrefix+id+"/"+rand.Text(), encodeValue(unfinished)))
+			next.operations = append(next.operations, clientv3.OpPut(schema.UnfinishedPurgePrefix+id+"/"+rand.Text(), schema.EncodeValue(unfinished)))
 		}
 		return next, nil
 	})
@@ -220,7 +220,7 @@ func (c *Catalog) preparePurge(ctx context.Context, batch []*video.Record, needs
 	for index, listed := range batch {
 		stored, err := selectVersion(listed.Reference(), results[index*keyCount:][:keyCount])
 		switch {
-		case errors.Is(err, ErrNotFound):
+		case errors.Is(err, kv.ErrNotFound):
 			purged = append(purged, listed)
 		case err != nil:
 			return nil, nil, err

@@ -11,10 +11,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
-
-// purgeNoticePrefix + <due time>/<random> holds a PurgeNotice until it has been delivered.
-const purgeNoticePrefix = "purge/"
 
 // timersPerWrite keeps a transaction within etcd's 128 operations.
 const timersPerWrite = 100
@@ -86,36 +85,36 @@ func (n *PurgeNotice) listMarkers(isDelivered bool) []video.Marker {
 }
 
 func formatPurgeNoticePrefix(dueAt time.Time) string {
-	return fmt.Sprintf("%s%016x/", purgeNoticePrefix, dueAt.UnixMilli())
+	return fmt.Sprintf("%s%016x/", schema.PurgeNoticePrefix, dueAt.UnixMilli())
 }
 
 // schedule gives the notice a new key, and returns the operation that stores it there.
 func (n *PurgeNotice) schedule(dueAt time.Time) clientv3.Op {
 	n.key = fmt.Sprintf("%s%016x", formatPurgeNoticePrefix(dueAt), rand.Uint64())
-	return clientv3.OpPut(n.key, encodeValue(n))
+	return clientv3.OpPut(n.key, schema.EncodeValue(n))
 }
 
 // reschedule returns the change that moves a notice whose key has revision.
 func (n *PurgeNotice) reschedule(revision int64, dueAt time.Time) *change {
 	key := n.key
-	return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), n.schedule(dueAt)}}
+	return &change{conditions: []clientv3.Cmp{kv.HasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), n.schedule(dueAt)}}
 }
 
 // newNoticesEnd follows the keys of the notices that no gateway has seen.
 var newNoticesEnd = formatPurgeNoticePrefix(time.UnixMilli(1))
 
 // findPurgeNotice returns the first notice in keys and its revision, or nil.
-func (s *shard) findPurgeNotice(ctx context.Context, keys keyRange) (*PurgeNotice, int64, error) {
+func (s *shard) findPurgeNotice(ctx context.Context, keys kv.Range) (*PurgeNotice, int64, error) {
 	for {
-		response, err := s.Get(ctx, keys.start, clientv3.WithRange(keys.end), clientv3.WithLimit(1))
+		response, err := s.Get(ctx, keys.Start, clientv3.WithRange(keys.End), clientv3.WithLimit(1))
 		if err != nil || len(response.Kvs) == 0 {
 			return nil, 0, err
 		}
 		entry := response.Kvs[0]
-		if notice := (&PurgeNotice{key: string(entry.Key), shardIndex: s.index}); decodeValue(entry, notice) == nil {
+		if notice := (&PurgeNotice{key: string(entry.Key), shardIndex: s.Index}); schema.DecodeValue(entry, notice) == nil {
 			return notice, entry.ModRevision, nil
 		}
-		keys.start = string(entry.Key) + "\x00" // An undecodable notice cannot be delivered, and must not delay the others.
+		keys.Start = string(entry.Key) + "\x00" // An undecodable notice cannot be delivered, and must not delay the others.
 	}
 }
 
@@ -125,8 +124,8 @@ func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time
 	shard := c.shards[shardIndex]
 	err = shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
 		var revision int64
-		if notice, revision, err = shard.findPurgeNotice(ctx, keyRange{newNoticesEnd, formatPurgeNoticePrefix(now)}); err == nil && notice == nil {
-			notice, revision, err = shard.findPurgeNotice(ctx, keyRange{purgeNoticePrefix, newNoticesEnd})
+		if notice, revision, err = shard.findPurgeNotice(ctx, kv.Range{Start: newNoticesEnd, End: formatPurgeNoticePrefix(now)}); err == nil && notice == nil {
+			notice, revision, err = shard.findPurgeNotice(ctx, kv.Range{Start: schema.PurgeNoticePrefix, End: newNoticesEnd})
 		}
 		if notice == nil {
 			return nil, err
@@ -146,7 +145,7 @@ func (c *Catalog) StartPurgeTimer(ctx context.Context, claimed *PurgeNotice) err
 	}
 	shard, dueAt := c.shards[claimed.shardIndex], c.getPurgeDueTime()
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
-		_, revision, err := shard.readRawValue(ctx, claimed.key)
+		_, revision, err := shard.ReadRawValue(ctx, claimed.key)
 		if err != nil || revision == 0 {
 			return nil, err
 		}
@@ -161,7 +160,7 @@ func (c *Catalog) getPurgeDueTime() time.Time { return c.Now().Add(cmp.Or(c.purg
 // StartPurgeTimers is StartPurgeTimer for all new notices of a shard, without claims. It leaves those of pending writes to a claim.
 func (c *Catalog) StartPurgeTimers(ctx context.Context, shardIndex int) error {
 	shard := c.shards[shardIndex]
-	for start, hasMore := purgeNoticePrefix, true; hasMore; {
+	for start, hasMore := schema.PurgeNoticePrefix, true; hasMore; {
 		var page *clientv3.GetResponse
 		err := shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
 			if page, err = shard.Get(ctx, start, clientv3.WithRange(newNoticesEnd), clientv3.WithLimit(timersPerWrite)); err != nil || len(page.Kvs) == 0 {
@@ -170,7 +169,7 @@ func (c *Catalog) StartPurgeTimers(ctx context.Context, shardIndex int) error {
 			isPending, err := c.ListPendingVideos(ctx, shardIndex)
 			next, dueAt := &change{}, c.getPurgeDueTime()
 			for _, entry := range page.Kvs {
-				if notice := (PurgeNotice{key: string(entry.Key)}); decodeValue(entry, &notice) == nil && !isPending[notice.Reference.ID] {
+				if notice := (PurgeNotice{key: string(entry.Key)}); schema.DecodeValue(entry, &notice) == nil && !isPending[notice.Reference.ID] {
 					notice.IsTimerStarted = true
 					move := notice.reschedule(entry.ModRevision, dueAt) // Another gateway may move some of them first.
 					next.operations = append(next.operations, clientv3.OpTxn(move.conditions, move.operations, nil))
@@ -192,6 +191,6 @@ func (c *Catalog) StartPurgeTimers(ctx context.Context, shardIndex int) error {
 
 // CompletePurgeNotice removes a claimed notice.
 func (c *Catalog) CompletePurgeNotice(ctx context.Context, notice *PurgeNotice) error {
-	return cmp.Or(c.shards[notice.shardIndex].setValue(ctx, notice.key, ""),
+	return cmp.Or(c.shards[notice.shardIndex].SetValue(ctx, notice.key, ""),
 		c.writeMarkers(ctx, MarkerBatch{VideoID: notice.Reference.ID, Markers: notice.listMarkers(true)}))
 }

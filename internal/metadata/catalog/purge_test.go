@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
@@ -27,9 +28,9 @@ func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
 	client.InterceptNextWrite(interruption, func(send func() bool) { require.True(t, send()) })
 	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), interruption)
 	_, err = client.GetVideo(ctx, "pilot")
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 
-	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), catalog.ErrNotFound)
+	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), kv.ErrNotFound)
 	removed, lastRevision, err := client.ListRemovals(ctx, 0, firstRevision)
 	require.NoError(t, err)
 	require.ElementsMatch(t, references, removed)

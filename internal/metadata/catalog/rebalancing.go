@@ -6,9 +6,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
-
-const rebalanceTargetsKey = "controller/rebalance-targets" // []RebalanceTarget, in shard 0
 
 // RebalanceTarget is a storage node, or its disk with DiskPath, that rebalancing has begun to fill.
 type RebalanceTarget struct {
@@ -18,11 +17,11 @@ type RebalanceTarget struct {
 
 // GetRebalanceTargets returns the last argument of SetRebalanceTargets.
 func (c *Catalog) GetRebalanceTargets(ctx context.Context) (targets []RebalanceTarget, err error) {
-	_, err = c.shards[0].readValue(ctx, rebalanceTargetsKey, &targets)
+	_, err = c.shards[0].ReadValue(ctx, schema.RebalanceTargetsKey, &targets)
 	return targets, err
 }
 
 // SetRebalanceTargets stores targets for the next leader.
 func (l *Leadership) SetRebalanceTargets(ctx context.Context, targets []RebalanceTarget) error {
-	return l.applyFenced(ctx, 0, clientv3.OpPut(rebalanceTargetsKey, encodeValue(targets)))
+	return l.ApplyFenced(ctx, 0, clientv3.OpPut(schema.RebalanceTargetsKey, schema.EncodeValue(targets)))
 }

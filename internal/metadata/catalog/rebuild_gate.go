@@ -10,33 +10,18 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// ErrRebuilding is the result of every read and write of a video while the catalog may lack
-// acknowledged writes. Only an unconditional delete and HideDuringRebuild are exempt.
-var ErrRebuilding = fmt.Errorf("%w: the catalog is being rebuilt from the storage nodes: see vodstore status", ErrUnavailable)
-
-// ErrShardClosed is the ErrRebuilding of a shard that has lost commits, until an operator's command begins the next incarnation.
-var ErrShardClosed = fmt.Errorf("%w, and repeat vodstore catalog restore or recover if it was interrupted", ErrRebuilding)
-
-// ErrTooFewNodes means that an empty catalog does not answer yet. A new one opens once it has the storage nodes for a video.
-var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty", ErrUnavailable)
-
 // ErrCatalogReplaced is the ErrTooFewNodes of a catalog that may replace a lost one, so that further storage nodes do not open it.
-var ErrCatalogReplaced = fmt.Errorf("%w and closed: run vodstore catalog restore or rebuild, or vodstore catalog create if the cluster has never had a video", ErrTooFewNodes)
+var ErrCatalogReplaced = fmt.Errorf("%w and closed: run vodstore catalog restore or rebuild, or vodstore catalog create if the cluster has never had a video", registry.ErrTooFewNodes)
 
 // ErrShardLost means that a shard which has been in use is empty, although another is not.
-var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", ErrUnavailable)
+var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", kv.ErrUnavailable)
 
-// shardCountKey marks a shard that has been opened. One without it may be the empty replacement of a lost one: see confirmShard.
-// Its value is not read.
-const shardCountKey = "c/shard-count"
-
-func (s *shard) markOpened() clientv3.Op {
-	return clientv3.OpPut(shardCountKey, encodeValue(len(s.catalog.shards)))
-}
-
-// suspension identifies one value of reconcileKey. The zero value stands for its absence.
+// suspension identifies one value of ReconcileKey. The zero value stands for its absence.
 type suspension struct {
 	incarnation uint64
 	revision    int64
@@ -57,12 +42,12 @@ func (s *shard) readComplete(ctx context.Context, operations ...clientv3.Op) ([]
 
 func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
 	for isConfirmed := false; ; {
-		results, revision, err := s.readWithRevision(ctx, append(slices.Clip(operations), clientv3.OpGet(reconcileKey), clientv3.OpGet(shardCountKey))...)
+		results, revision, err := s.ReadWithRevision(ctx, append(slices.Clip(operations), clientv3.OpGet(schema.ReconcileKey), clientv3.OpGet(schema.ShardCountKey))...)
 		if err != nil {
 			return nil, 0, err
 		}
 		var current suspension
-		if current.revision, err = decodeOptionalValue(results[len(operations)], &current.incarnation); err != nil {
+		if current.revision, err = schema.DecodeOptionalValue(results[len(operations)], &current.incarnation); err != nil {
 			return nil, 0, err
 		}
 		if shardCount := results[len(operations)+1]; len(shardCount) > 0 {
@@ -78,12 +63,12 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 			return results[:len(operations)], revision, nil
 		}
 		if current.incarnation == 0 {
-			return nil, 0, s.newInterruptedCommandError()
+			return nil, 0, registry.NewShardClosedError(s.Index)
 		}
 		if state, err := s.catalog.GetRebuildState(ctx); err != nil {
 			return nil, 0, err
 		} else if state.IsIncomplete {
-			return nil, 0, ErrRebuilding
+			return nil, 0, registry.ErrRebuilding
 		}
 		// results may precede the end of the rebuild, so they are read again.
 		s.rebuiltSuspension.Store(current)
@@ -93,28 +78,28 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 // AssumeNewCluster makes a catalog without storage nodes answer as a complete one. It is for tests, and must precede any read.
 func (c *Catalog) AssumeNewCluster() { c.confirmsShards = false }
 
-// confirmShard returns nil if a shard without shardCountKey and reconcileKey is complete, and then writes shardCountKey.
+// confirmShard returns nil if a shard without ShardCountKey and ReconcileKey is complete, and then writes ShardCountKey.
 func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
-	openedKey := formatOpenedShardKey(shard.index)
-	state, err := c.readControlState(ctx, openedKey)
+	openedKey := formatOpenedShardKey(shard.Index)
+	state, err := c.ReadControlState(ctx, openedKey)
 	if err != nil {
 		return err
 	}
-	switch nodeCount := int(state.counter.getLastID()); {
-	case state.isIncomplete():
-		return ErrRebuilding
+	switch nodeCount := int(state.Counter.GetLastID()); {
+	case state.IsIncomplete():
+		return registry.ErrRebuilding
 	case nodeCount < video.TotalFragments: // They may have lost their disks together with the catalog, and a new cluster needs more for a video.
-		if records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil {
+		if records, err := shard.Get(ctx, schema.CurrentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil {
 			return err
 		} else if len(records.Kvs) == 0 {
-			return cmp.Or(c.CheckNotReplaced(ctx), fmt.Errorf("%w: %d storage nodes have registered, expected at least %d", ErrTooFewNodes, nodeCount, video.TotalFragments))
+			return cmp.Or(c.CheckNotReplaced(ctx), fmt.Errorf("%w: %d storage nodes have registered, expected at least %d", registry.ErrTooFewNodes, nodeCount, video.TotalFragments))
 		}
-	case state.keySnapshot[openedKey] != nil || state.fence.Incarnation == 0 && shard.shardCountRevision.Load() != 0:
+	case state.Snapshot[openedKey] != nil || state.Fence.Incarnation == 0 && shard.shardCountRevision.Load() != 0:
 		// A concurrent call may have written the key since the caller's read.
-		if _, revision, err := shard.readRawValue(ctx, shardCountKey); err != nil || revision != 0 {
+		if _, revision, err := shard.ReadRawValue(ctx, schema.ShardCountKey); err != nil || revision != 0 {
 			return err
-		} else if state.keySnapshot[openedKey] != nil {
-			return fmt.Errorf("%w (shard %d is empty)", ErrShardLost, shard.index)
+		} else if state.Snapshot[openedKey] != nil {
+			return fmt.Errorf("%w (shard %d is empty)", ErrShardLost, shard.Index)
 		}
 		return fmt.Errorf("%w (it was replaced while this process ran)", ErrCatalogReplaced)
 	}
@@ -122,32 +107,31 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		return err
 	}
 	// CheckNotReplaced accepts an incarnation that has just begun in shard 0, but not yet in this one.
-	if state, err = c.readControlState(ctx); err != nil {
+	if state, err = c.ReadControlState(ctx); err != nil {
 		return err
-	} else if state.isIncomplete() {
-		return ErrRebuilding
+	} else if state.IsIncomplete() {
+		return registry.ErrRebuilding
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, kv.FirstWriteTimeout)
 	defer cancel()
 	// After a failure, as in a full shard, the next read repeats the check.
-	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(shard.markOpened()).Commit()
+	_, _ = shard.Txn(ctx).If(kv.HasRevision(schema.ShardCountKey, 0)).Then(registry.MarkOpened(c.ShardCount())).Commit()
 	return nil
 }
 
-// openedShardPrefix, in shard 0, names the other shards that have had shardCountKey.
-const openedShardPrefix = "c/opened-shard/"
+func formatOpenedShardKey(shardIndex int) string {
+	return fmt.Sprint(schema.OpenedShardPrefix, shardIndex)
+}
 
-func formatOpenedShardKey(shardIndex int) string { return fmt.Sprint(openedShardPrefix, shardIndex) }
-
-// recordOpenedShard makes one attempt for each revision of shardCountKey, so that an outage of shard 0 delays
+// recordOpenedShard makes one attempt for each revision of ShardCountKey, so that an outage of shard 0 delays
 // no further read. Every other process makes its own.
 func (c *Catalog) recordOpenedShard(ctx context.Context, shard *shard, revision int64) {
-	if shard.shardCountRevision.Load() == revision || shard.shardCountRevision.Swap(revision) == revision || shard.index == 0 {
+	if shard.shardCountRevision.Load() == revision || shard.shardCountRevision.Swap(revision) == revision || shard.Index == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), firstWriteTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), kv.FirstWriteTimeout)
 	defer cancel()
-	_, _ = c.shards[0].Txn(ctx).Then(clientv3.OpPut(formatOpenedShardKey(shard.index), encodeValue(true))).Commit()
+	_, _ = c.shards[0].Txn(ctx).Then(clientv3.OpPut(formatOpenedShardKey(shard.Index), schema.EncodeValue(true))).Commit()
 }
 
 // readForEach is readComplete for the keys of many items, each of which has the same number of keys. It
@@ -157,7 +141,7 @@ func readForEach[Item any](ctx context.Context, s *shard, items []Item, listKeys
 		return nil
 	}
 	keyCount := len(listKeys(items[0]))
-	for batch := range slices.Chunk(items, entriesPerBatch/keyCount) {
+	for batch := range slices.Chunk(items, kv.EntriesPerBatch/keyCount) {
 		reads := make([]clientv3.Op, 0, keyCount*len(batch))
 		for _, item := range batch {
 			for _, key := range listKeys(item) {

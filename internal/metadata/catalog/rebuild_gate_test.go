@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes(t *testing.T) {
@@ -20,14 +22,14 @@ func TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes(t *testing.T) {
 	for index := range video.TotalFragments {
 		_, lookupErr := client.GetVideo(ctx, "pilot")
 		_, listingErr := client.ListVideos(ctx, "", "", 1)
-		_, backupErr := client.WriteBackup(ctx, "cluster", io.Discard)
+		_, backupErr := backup.Write(ctx, client, "cluster", io.Discard)
 		_, _, removalsErr := client.ListRemovals(ctx, 1, 0)
 		for _, err := range []error{lookupErr, listingErr, backupErr, removalsErr, client.DeleteVideo(ctx, "pilot")} {
-			require.ErrorIs(t, err, catalog.ErrUnavailable)
+			require.ErrorIs(t, err, kv.ErrUnavailable)
 		}
 		_, err := registerStorage(ctx, client, fmt.Sprint("storage-", index), 0)
 		require.NoError(t, err)
 	}
 	_, err = client.GetVideo(ctx, "pilot")
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 }

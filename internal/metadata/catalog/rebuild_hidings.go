@@ -11,16 +11,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// hidingPrefix + <id>/<hiding ID> holds a video.Hiding. It is pending until the catalog has all versions of the video.
-// The applied one stays, because any node may still have the pending marker. A new incarnation drops these keys,
-// and its rebuild restores them from markers.
-const hidingPrefix = "hiding/"
-
 func formatHidingKey(id string, hiding *video.Hiding) string {
-	return fmt.Sprintf("%s%s/%016x", hidingPrefix, id, hiding.ID)
+	return fmt.Sprintf("%s%s/%016x", schema.HidingPrefix, id, hiding.ID)
 }
 
 func newHidingBatch(id string, hiding *video.Hiding) MarkerBatch {
@@ -38,7 +35,7 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 			return err
 		}
 		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(ctx context.Context) (*change, error) {
-			next := &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}, markers: newHidingBatch(id, hiding)}
+			next := &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), schema.EncodeValue(hiding))}, markers: newHidingBatch(id, hiding)}
 			return next, c.checkHidingFits(ctx, id, patterns)
 		})
 		if err != nil {
@@ -50,14 +47,14 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 
 // checkHidingFits returns video.ErrDenyListFull if patterns, the pending hidings and what is known of the list exceed its limits.
 func (c *Catalog) checkHidingFits(ctx context.Context, id string, patterns []string) error {
-	results, err := c.getShard(id).read(ctx, clientv3.OpGet(formatDenyListKey(id)), clientv3.OpGet(hidingPrefix+id+"/", clientv3.WithPrefix()))
+	results, err := c.getShard(id).Read(ctx, clientv3.OpGet(formatDenyListKey(id)), clientv3.OpGet(schema.HidingPrefix+id+"/", clientv3.WithPrefix()))
 	if err != nil {
 		return err
 	}
 	var list video.DenyList
-	_, _ = decodeOptionalValue(results[0], &list) // The rebuild replaces an undecodable list.
+	_, _ = schema.DecodeOptionalValue(results[0], &list) // The rebuild replaces an undecodable list.
 	for _, entry := range results[1] {
-		if hiding := new(video.Hiding); decodeValue(entry, hiding) == nil && !hiding.IsApplied {
+		if hiding := new(video.Hiding); schema.DecodeValue(entry, hiding) == nil && !hiding.IsApplied {
 			patterns = slices.Concat(patterns, hiding.Patterns)
 		}
 	}
@@ -67,7 +64,7 @@ func (c *Catalog) checkHidingFits(ctx context.Context, id string, patterns []str
 // completeHiding does all that follows the commit of a hiding. It is idempotent.
 func (c *Catalog) completeHiding(ctx context.Context, id string, hidingID uint64) error {
 	shard, hiding := c.getShard(id), &video.Hiding{ID: hidingID}
-	if revision, err := shard.readValue(ctx, formatHidingKey(id, hiding), hiding); err != nil || revision == 0 {
+	if revision, err := shard.ReadValue(ctx, formatHidingKey(id, hiding), hiding); err != nil || revision == 0 {
 		return err
 	} else if hiding.IsApplied {
 		return nil
@@ -84,7 +81,7 @@ func (c *Catalog) completeHiding(ctx context.Context, id string, hidingID uint64
 // isPassPending reports whether a rebuild has yet to apply markers to the shard.
 func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error) {
 	var suspendedIn uint64
-	if revision, err := shard.readValue(ctx, reconcileKey, &suspendedIn); err != nil || revision != 0 && suspendedIn == 0 {
+	if revision, err := shard.ReadValue(ctx, schema.ReconcileKey, &suspendedIn); err != nil || revision != 0 && suspendedIn == 0 {
 		return true, err
 	}
 	state, err := c.GetRebuildState(ctx)
@@ -94,11 +91,11 @@ func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error)
 // ApplyHidings must run between the last partition of a rebuild and CompleteRebuild.
 func (c *Catalog) ApplyHidings(ctx context.Context, writeMarkers MarkerWriter) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-		return scanValues(ctx, shard, hidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
+		return kv.ScanValues(ctx, shard.Shard, schema.HidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
 			if hiding.IsApplied {
 				return nil
 			}
-			return c.applyHiding(ctx, parseVideoID(entry.Key), &hiding, writeMarkers)
+			return c.applyHiding(ctx, schema.ParseVideoID(entry.Key), &hiding, writeMarkers)
 		})
 	})
 }
@@ -127,7 +124,7 @@ func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hidi
 	} else if err := writeMarkers(ctx, newHidingBatch(id, applied)); err != nil {
 		return err
 	}
-	return c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(applied))
+	return c.getShard(id).SetValue(ctx, formatHidingKey(id, hiding), schema.EncodeValue(applied))
 }
 
 // addHidingToDenyList returns the markers of the list. It adds nothing unless hiding is pending, so a deposed controller cannot undo a later publish.
@@ -141,8 +138,8 @@ func (c *Catalog) addHidingToDenyList(ctx context.Context, state *VideoState, hi
 		var storedHiding video.Hiding
 		var list video.DenyList
 		var fence cluster.Fence
-		stored, err := shard.readKeys(ctx, hidingKey, listKey, fenceKey)
-		err = cmp.Or(err, stored.decodeValue(hidingKey, &storedHiding), stored.decodeValue(listKey, &list), stored.decodeValue(fenceKey, &fence))
+		stored, err := shard.ReadKeys(ctx, hidingKey, listKey, schema.FenceKey)
+		err = cmp.Or(err, stored.DecodeValue(hidingKey, &storedHiding), stored.DecodeValue(listKey, &list), stored.DecodeValue(schema.FenceKey, &fence))
 		if batch = (MarkerBatch{VideoID: state.ID, Markers: listDenyListMarkers(video.Reference{ID: state.ID}, &list)}); err != nil || stored[hidingKey] == nil || storedHiding.IsApplied {
 			return nil, err
 		}
@@ -155,7 +152,7 @@ func (c *Catalog) addHidingToDenyList(ctx context.Context, state *VideoState, hi
 			_ = list.Hide([]string{"*"}, true) // It replaces all entries.
 		}
 		next := c.replaceDenyList(state.ID, &list, fence.Incarnation, current, hiding.NeedsNotices)
-		if batch, next.conditions = next.markers, stored.areUnchanged(hidingKey, listKey); getHistory(ctx) == nil {
+		if batch, next.conditions = next.markers, stored.AreUnchanged(hidingKey, listKey); getHistory(ctx) == nil {
 			next.markers = MarkerBatch{} // No client reads the list before the rebuild ends.
 		}
 		return next, nil
@@ -169,7 +166,7 @@ func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hid
 	var stored storedPatterns
 	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (*change, error) {
 		var current video.Hiding
-		revision, err := shard.readValue(ctx, key, &current)
+		revision, err := shard.ReadValue(ctx, key, &current)
 		if err == nil {
 			stored, err = shard.readPatterns(ctx, record.Reference())
 		}
@@ -177,7 +174,7 @@ func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hid
 		if err != nil || revision == 0 || current.IsApplied || slices.Equal(patterns, stored.patterns) && stored.getRevision() != 0 {
 			return nil, err
 		}
-		return c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), hasRevision(key, revision)), nil
+		return c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), kv.HasRevision(key, revision)), nil
 	})
 	if err != nil || stored.revision == 0 {
 		return err

@@ -7,11 +7,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
-
-// takedownPrefix + <id> exists if a client deleted the ID during the present rebuild. Nothing is
-// committed meanwhile, so the deletion follows every version that the rebuild can find.
-const takedownPrefix = "takedown/"
 
 const (
 	// maxClusterTimeError bounds the difference between two nodes' values of the cluster's time.
@@ -25,19 +24,19 @@ const (
 
 // addTakedown extends the commit of a delete so that the rebuild deletes the versions of id that it has yet to find.
 func (c *Catalog) addTakedown(ctx context.Context, next *change, id string) error {
-	suspensionRevision, isIncomplete, err := c.readRebuildPhase(ctx, id, func(state *RebuildState) bool { return state.IsIncomplete })
+	suspensionRevision, isIncomplete, err := c.readRebuildPhase(ctx, id, func(state *registry.RebuildState) bool { return state.IsIncomplete })
 	if err != nil || !isIncomplete {
 		return err
 	}
-	next.conditions = append(next.conditions, hasRevision(reconcileKey, suspensionRevision))
-	next.operations = append(next.operations, clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.needsNotices()})))
+	next.conditions = append(next.conditions, kv.HasRevision(schema.ReconcileKey, suspensionRevision))
+	next.operations = append(next.operations, clientv3.OpPut(schema.TakedownPrefix+id, schema.EncodeValue(Takedown{NeedsNotices: c.needsNotices()})))
 	return nil
 }
 
-// readRebuildPhase reports whether the shard of id is closed, or in a rebuild whose state isInPhase. It also returns the revision of reconcileKey.
-func (c *Catalog) readRebuildPhase(ctx context.Context, id string, isInPhase func(*RebuildState) bool) (int64, bool, error) {
+// readRebuildPhase reports whether the shard of id is closed, or in a rebuild whose state isInPhase. It also returns the revision of ReconcileKey.
+func (c *Catalog) readRebuildPhase(ctx context.Context, id string, isInPhase func(*registry.RebuildState) bool) (int64, bool, error) {
 	var suspendedIn uint64
-	revision, err := c.getShard(id).readValue(ctx, reconcileKey, &suspendedIn)
+	revision, err := c.getShard(id).ReadValue(ctx, schema.ReconcileKey, &suspendedIn)
 	if err != nil {
 		return 0, false, err
 	}
@@ -45,7 +44,7 @@ func (c *Catalog) readRebuildPhase(ctx context.Context, id string, isInPhase fun
 		if state, err := c.GetRebuildState(ctx); err != nil || !isInPhase(&state) {
 			return 0, false, err
 		} else if revision == 0 || suspendedIn < state.FirstIncarnation {
-			return 0, false, ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
+			return 0, false, registry.ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
 		}
 	}
 	return revision, true, nil
@@ -59,7 +58,7 @@ func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, s
 		return err
 	}
 	// These checks follow the nodes' answers, so every upload after the takedown is of a higher incarnation than they reported.
-	if _, isPending, err := c.readRebuildPhase(ctx, state.ID, (*RebuildState).HasPendingPartitions); err != nil || !isPending {
+	if _, isPending, err := c.readRebuildPhase(ctx, state.ID, (*registry.RebuildState).HasPendingPartitions); err != nil || !isPending {
 		return err
 	} else if err := c.getShard(state.ID).checkHistory(ctx, getHistory(ctx)); err != nil {
 		return err
@@ -77,5 +76,5 @@ type Takedown struct {
 
 // ListTakedowns returns the IDs of a shard that clients have deleted during the present rebuild.
 func (c *Catalog) ListTakedowns(ctx context.Context, shardIndex int) (map[string]bool, error) {
-	return c.shards[shardIndex].findVideoIDs(ctx, takedownPrefix)
+	return c.shards[shardIndex].findVideoIDs(ctx, schema.TakedownPrefix)
 }

@@ -13,13 +13,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // maxRecoveryAttempts bounds the conflicts of one video with clients' deletes.
 const maxRecoveryAttempts = 10
-
-// quarantinePrefix + <key> holds the undecodable value that a rebuild has removed from the key. Nothing reads it.
-const quarantinePrefix = "undecodable/"
 
 var (
 	errRecoveryConflict = errors.New("a video or the state of the rebuild has changed concurrently")
@@ -61,23 +60,23 @@ type VideoWriter struct {
 
 // NewVideoWriter requires a rebuild in progress. It invalidates the shard's earlier writers.
 func (l *Leadership) NewVideoWriter(ctx context.Context, shardIndex int) (*VideoWriter, error) {
-	revision, err := l.renewSuspension(ctx, shardIndex)
+	revision, err := l.RenewSuspension(ctx, shardIndex)
 	if err != nil {
 		return nil, err
 	}
 	shard := l.shards[shardIndex]
-	hasOtherKeys, err := shard.findVideoIDs(ctx, replacedPrefix, extrasPrefix, publicPrefix, deletionPrefix)
+	hasOtherKeys, err := shard.findVideoIDs(ctx, schema.ReplacedPrefix, schema.ExtrasPrefix, schema.PublicPrefix, schema.DeletionPrefix)
 	if err != nil {
 		return nil, err
 	}
-	records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))
+	records, err := shard.Get(ctx, schema.CurrentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))
 	return &VideoWriter{leadership: l, shard: shard, suspensionRevision: revision, hasOtherKeys: hasOtherKeys, wasEmpty: err == nil && len(records.Kvs) == 0}, err
 }
 
 // ScanCurrentIDs visits the IDs of the shard that have a current version, in any order.
 func (w *VideoWriter) ScanCurrentIDs(ctx context.Context, visit func(id string)) error {
-	return w.leadership.scanSnapshot(ctx, w.shard, getPrefixRange(currentPrefix), func(entry *mvccpb.KeyValue) error {
-		visit(parseVideoID(entry.Key))
+	return w.leadership.ScanSnapshot(ctx, w.shard.Shard, kv.GetPrefixRange(schema.CurrentPrefix), func(entry *mvccpb.KeyValue) error {
+		visit(schema.ParseVideoID(entry.Key))
 		return nil
 	})
 }
@@ -100,7 +99,7 @@ func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func
 			plainIDs = append(plainIDs, id)
 		}
 	}
-	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) && !errors.As(err, new(*DecodeError)) {
+	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) && !errors.As(err, new(*schema.DecodeError)) {
 		return err
 	}
 	// Planning a batch can take seconds, so a steady stream of deletes would fail each repetition of it.
@@ -116,7 +115,7 @@ func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func
 func (w *VideoWriter) recoverVideo(ctx context.Context, id string, plan func(*VideoState) VideoRecovery) error {
 	for conflictCount := 0; ; {
 		err := w.attemptRecovery(ctx, nil, []string{id}, plan)
-		if failure, isDecodeError := errors.AsType[*DecodeError](err); isDecodeError {
+		if failure, isDecodeError := errors.AsType[*schema.DecodeError](err); isDecodeError {
 			if err = w.quarantineKey(ctx, id, failure); err == nil {
 				continue
 			} else if errors.Is(err, errUndecodableRecord) {
@@ -129,39 +128,39 @@ func (w *VideoWriter) recoverVideo(ctx context.Context, id string, plan func(*Vi
 	}
 }
 
-// quarantineKey moves the key of failure below quarantinePrefix, if markers can replace it. It reports failure to SkipDecodeError.
-func (w *VideoWriter) quarantineKey(ctx context.Context, id string, failure *DecodeError) error {
+// quarantineKey moves the key of failure below QuarantinePrefix, if markers can replace it. It reports failure to SkipDecodeError.
+func (w *VideoWriter) quarantineKey(ctx context.Context, id string, failure *schema.DecodeError) error {
 	key := failure.Key
-	value, revision, err := w.shard.readRawValue(ctx, key)
+	value, revision, err := w.shard.ReadRawValue(ctx, key)
 	if err != nil {
 		return err
 	}
 	// A client's delete may have replaced the value before that read.
 	_, err = w.shard.readVideoStates(ctx, []string{id})
-	if repeated, isDecodeError := errors.AsType[*DecodeError](err); !isDecodeError || repeated.Key != key || revision == 0 {
+	if repeated, isDecodeError := errors.AsType[*schema.DecodeError](err); !isDecodeError || repeated.Key != key || revision == 0 {
 		return errRecoveryConflict
 	}
 	removal := clientv3.OpDelete(key)
 	switch prefix := key[:strings.Index(key, "/")+1]; prefix {
-	case currentPrefix:
+	case schema.CurrentPrefix:
 		var record video.Record
-		if decodeRecord(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)}, &record) != nil {
+		if schema.DecodeRecord(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)}, &record) != nil {
 			return errUndecodableRecord
 		} else if record.ReplicaSection == "" {
 			return failure
 		}
 		record.ReplicaSection = "" // Only that part is invalid.
-		removal = clientv3.OpPut(key, encodeRecord(&record))
-	case publicPrefix: // The marker of the patterns applies only if their order is absent too.
-		if reference, err := parseVersionKey([]byte(key)); err == nil {
-			removal = clientv3.OpDelete(formatVersionKey(publicPrefix, reference), clientv3.WithPrefix())
+		removal = clientv3.OpPut(key, schema.EncodeRecord(&record))
+	case schema.PublicPrefix: // The marker of the patterns applies only if their order is absent too.
+		if reference, err := schema.ParseVersionKey([]byte(key)); err == nil {
+			removal = clientv3.OpDelete(schema.FormatVersionKey(schema.PublicPrefix, reference), clientv3.WithPrefix())
 		}
-	case replacedPrefix, extrasPrefix, deletionPrefix:
+	case schema.ReplacedPrefix, schema.ExtrasPrefix, schema.DeletionPrefix:
 	default:
 		return failure
 	}
-	_ = SkipDecodeError(ctx, failure)
-	return w.commitBatch(ctx, change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpPut(quarantinePrefix+key, value), removal}})
+	_ = schema.SkipDecodeError(ctx, failure)
+	return w.commitBatch(ctx, change{conditions: []clientv3.Cmp{kv.HasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpPut(schema.QuarantinePrefix+key, value), removal}})
 }
 
 func (w *VideoWriter) attemptRecovery(ctx context.Context, plainIDs, otherIDs []string, plan func(*VideoState) VideoRecovery) error {
@@ -192,13 +191,13 @@ func (w *VideoWriter) applyPlans(ctx context.Context, states []*VideoState, plan
 			for index := range step {
 				stepBytes += len(step[index].ValueBytes())
 			}
-			if len(batch.operations)+len(step) > entriesPerBatch || batchBytes+stepBytes > bytesPerBatch {
+			if len(batch.operations)+len(step) > kv.EntriesPerBatch || batchBytes+stepBytes > kv.BytesPerBatch {
 				if err := w.commitBatch(ctx, batch); err != nil {
 					return err
 				}
 				batch, batchBytes = change{}, 0
 			}
-			batch.conditions = append(batch.conditions, hasRevision(deletionPrefix+state.ID, state.deletionRevision))
+			batch.conditions = append(batch.conditions, kv.HasRevision(schema.DeletionPrefix+state.ID, state.deletionRevision))
 			batch.operations, batchBytes = append(batch.operations, step...), batchBytes+stepBytes
 		}
 	}
@@ -214,7 +213,7 @@ func (w *VideoWriter) commitBatch(ctx context.Context, batch change) error {
 		if attempt.wasRejected {
 			return nil, errRecoveryConflict
 		}
-		attempt = &change{conditions: append(slices.Clip(batch.conditions), hasRevision(reconcileKey, w.suspensionRevision)), operations: batch.operations}
+		attempt = &change{conditions: append(slices.Clip(batch.conditions), kv.HasRevision(schema.ReconcileKey, w.suspensionRevision)), operations: batch.operations}
 		return attempt, nil
 	})
 }
@@ -222,7 +221,7 @@ func (w *VideoWriter) commitBatch(ctx context.Context, batch change) error {
 // listSteps divides recovery into atomic steps. After any prefix of them, a new plan yields the rest.
 func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (steps [][]clientv3.Op) {
 	now, current := w.leadership.Now(), state.GetCurrent()
-	removalOrder := max(recovery.HighestOrder, encodeTime(now))
+	removalOrder := max(recovery.HighestOrder, schema.EncodeTime(now))
 	// One step has all operations on the old and the new current version.
 	var swap []clientv3.Op
 	for _, removed := range recovery.Removed {
@@ -239,9 +238,9 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		}
 		switch {
 		case record.ExpiresAt.IsZero():
-			swap = slices.DeleteFunc(swap, func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == currentPrefix+state.ID })
+			swap = slices.DeleteFunc(swap, func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == schema.CurrentPrefix+state.ID })
 			if swap = append(swap, operations...); len(state.Versions) > 0 {
-				swap = append(swap, clientv3.OpDelete(formatVersionKey(replacedPrefix, record.Reference())))
+				swap = append(swap, clientv3.OpDelete(schema.FormatVersionKey(schema.ReplacedPrefix, record.Reference())))
 			}
 		case current != nil && record.Version == current.Version:
 			swap = append(swap, operations...)
@@ -268,11 +267,11 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	}
 	for _, pending := range recovery.Notices {
 		// The key is due at once, and the same in every attempt.
-		key := fmt.Sprintf("%s%016x/%016x", purgeNoticePrefix, 0, pending.ID)
-		steps = append(steps, []clientv3.Op{clientv3.OpPut(key, encodeValue(newPurgeNotice(state.ID, &pending)))})
+		key := fmt.Sprintf("%s%016x/%016x", schema.PurgeNoticePrefix, 0, pending.ID)
+		steps = append(steps, []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(newPurgeNotice(state.ID, &pending)))})
 	}
 	for _, hiding := range recovery.Hidings {
-		steps = append(steps, []clientv3.Op{clientv3.OpPut(formatHidingKey(state.ID, hiding), encodeValue(hiding))})
+		steps = append(steps, []clientv3.Op{clientv3.OpPut(formatHidingKey(state.ID, hiding), schema.EncodeValue(hiding))})
 	}
 	for _, request := range recovery.UsedRequests {
 		// The markers also have the requests that ExpireUsedRequests has dropped to keep the shard from filling.

@@ -14,6 +14,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // SettingsID takes the place of the video ID for the writes of nodes and premieres, which are in shard 0.
@@ -66,7 +68,7 @@ func decodeOptionalRecord(id string, encoded []byte) (*video.Record, error) {
 		return nil, nil
 	}
 	record := &video.Record{}
-	return record, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + id), Value: encoded}, record)
+	return record, schema.DecodeRecord(&mvccpb.KeyValue{Key: []byte(schema.CurrentPrefix + id), Value: encoded}, record)
 }
 
 // locateReceipt returns the shard and the key of the receipt of a write of id.
@@ -77,13 +79,13 @@ func (c *Catalog) locateReceipt(id string, attempt *Attempt) (*shard, string) {
 			id = "~" + strconv.Itoa(number)
 		}
 	}
-	return c.getShard(id), formatVersionKey(uploadPrefix, video.Reference{ID: id, Version: attempt.requestID})
+	return c.getShard(id), schema.FormatVersionKey(schema.UploadPrefix, video.Reference{ID: id, Version: attempt.requestID})
 }
 
 // readReceipt returns nil if there is none.
 func (c *Catalog) readReceipt(ctx context.Context, id string, attempt *Attempt) (stored *storedReceipt, err error) {
 	shard, key := c.locateReceipt(id, attempt)
-	_, err = shard.readValue(ctx, key, &stored)
+	_, err = shard.ReadValue(ctx, key, &stored)
 	return stored, err
 }
 
@@ -129,7 +131,7 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 			}
 			receipt.Response, receipt.BodyDigest = attempt.response, attempt.GetBodyDigest()
 			stored := storedReceipt{State: UploadAborted, Deadline: c.Now().Add(intentRetention), AttemptID: attempt.id, Receipt: *receipt}
-			next.conditions, next.operations = append(next.conditions, hasRevision(key, 0)), append(next.operations, clientv3.OpPut(key, encodeValue(stored)))
+			next.conditions, next.operations = append(next.conditions, kv.HasRevision(key, 0)), append(next.operations, clientv3.OpPut(key, schema.EncodeValue(stored)))
 		}
 		attempt.mayHaveCommitted.Store(true)
 		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations, markers: next.markers}
@@ -148,16 +150,16 @@ func (s *shard) checkSameCatalog(ctx context.Context, attempt *Attempt) ([]clien
 	if before == nil {
 		return nil, nil
 	}
-	current, err := s.readKeys(ctx, historyKey, shardCountKey)
+	current, err := s.ReadKeys(ctx, schema.HistoryKey, schema.ShardCountKey)
 	if err != nil {
 		return nil, err
 	}
-	// An empty shard has no historyKey, like one that has never lost a commit.
-	expected, isEmptied := history{id: string((*before)[historyKey].GetValue())}, (*before)[shardCountKey] != nil && current[shardCountKey] == nil
-	if isEmptied || string(current[historyKey].GetValue()) != expected.id {
+	// An empty shard has no HistoryKey, like one that has never lost a commit.
+	expected, isEmptied := history{id: string((*before)[schema.HistoryKey].GetValue())}, (*before)[schema.ShardCountKey] != nil && current[schema.ShardCountKey] == nil
+	if isEmptied || string(current[schema.HistoryKey].GetValue()) != expected.id {
 		return nil, errHistoryChanged
 	}
-	return append(current.areUnchanged(shardCountKey), expected.isUnchanged()), nil
+	return append(current.AreUnchanged(schema.ShardCountKey), expected.isUnchanged()), nil
 }
 
 // RecordResponse stores the receipt of the Attempt in ctx for a write that was refused or is complete,
@@ -171,8 +173,8 @@ func (c *Catalog) RecordResponse(ctx context.Context, id string) error {
 func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) {
 	var stored *storedReceipt
 	shard, key := c.locateReceipt(id, GetAttempt(ctx))
-	keys, err := shard.readKeys(ctx, key, historyKey, shardCountKey)
-	if err := cmp.Or(err, keys.decodeValue(key, &stored)); err != nil {
+	keys, err := shard.ReadKeys(ctx, key, schema.HistoryKey, schema.ShardCountKey)
+	if err := cmp.Or(err, keys.DecodeValue(key, &stored)); err != nil {
 		return nil, err
 	} else if stored == nil {
 		GetAttempt(ctx).catalogKeys.Store(&keys)
@@ -248,8 +250,19 @@ func (c *Catalog) rewriteVersionMarkers(ctx context.Context, reference video.Ref
 			return err
 		}
 	}
-	if err != nil && !errors.Is(err, ErrNotFound) {
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return err
 	}
 	return c.rewriteMarkers(ctx, reference.ID)
+}
+
+// UpdateSettings is updateOnce for a change of shard 0 that no other transaction follows.
+func (c *Catalog) UpdateSettings(ctx context.Context, prepare func(context.Context) (*kv.Change, error)) error {
+	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
+		next, err := prepare(ctx)
+		if next == nil {
+			return nil, err
+		}
+		return &change{conditions: next.Conditions, operations: next.Operations}, err
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -29,7 +30,7 @@ func expireReceipts(t *testing.T, client *catalog.Catalog) {
 
 func TestOvertakenAttemptHasNoEffect(t *testing.T) {
 	client := catalogtest.Start(t, 1)
-	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"), catalog.ErrNotFound)
+	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"), kv.ErrNotFound)
 	later := commitNewVersion(t, client, "pilot")
 	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"), catalog.ErrRepeated)
 	requireCurrent(t, client, later)

@@ -6,8 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -19,7 +20,7 @@ func TestNodeWithAHighIDDoesNotRestartTheRebuild(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, client.BeginIncarnation(ctx))
 			leadership := electRebuildController(t, client)
-			require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *catalog.RebuildState) { state.PartitionCount, state.AppliedPartitionCount = 5, 3 }))
+			require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *registry.RebuildState) { state.PartitionCount, state.AppliedPartitionCount = 5, 3 }))
 
 			_, err = registerStorage(ctx, client, name, 2013)
 			require.NoError(t, err)
@@ -41,7 +42,7 @@ func TestForcedRecoveryAssignsNoNodeID(t *testing.T) {
 	client := store.Connect()
 	store.CloseShards()
 	_, err := registerStorage(ctx, client, "added", 0)
-	require.ErrorIs(t, err, catalog.ErrRebuilding)
+	require.ErrorIs(t, err, registry.ErrRebuilding)
 	_, err = registerStorage(ctx, client, "intact", 7)
 	require.NoError(t, err)
 	require.NoError(t, client.BeginIncarnation(ctx))
@@ -55,13 +56,13 @@ func TestConcurrentRegistrationsNeverShareAnID(t *testing.T) {
 	store, ctx := memoryetcd.Start(t, 1), t.Context()
 	client := store.Connect()
 	require.NoError(t, client.BeginIncarnation(ctx))
-	client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+	client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 		_, err := registerStorage(ctx, store.Connect(), "first", 1)
 		require.NoError(t, err)
 		send()
 	})
 	_, err := registerStorage(ctx, client, "second", 1)
-	require.ErrorIs(t, err, catalog.ErrNodeConflict)
+	require.ErrorIs(t, err, registry.ErrNodeConflict)
 	nodes, err := client.ListNodes(ctx)
 	require.NoError(t, err)
 	require.Len(t, nodes, 1)

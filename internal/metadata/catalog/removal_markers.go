@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // RemovalMarkers proves to a rebuild that versions of one video are gone.
@@ -24,7 +25,7 @@ func (c *Catalog) ListRemovalMarkers(ctx context.Context, shardIndex int, refere
 	shard, byID := c.shards[shardIndex], map[string]*RemovalMarkers{}
 	var successors []*video.Record
 	err := readForEach(ctx, shard, references, func(reference video.Reference) []string {
-		return []string{currentPrefix + reference.ID, deletionPrefix + reference.ID, formatVersionKey(replacedPrefix, reference), formatVersionKey(deletionPrefix, reference)}
+		return []string{schema.CurrentPrefix + reference.ID, schema.DeletionPrefix + reference.ID, schema.FormatVersionKey(schema.ReplacedPrefix, reference), schema.FormatVersionKey(schema.DeletionPrefix, reference)}
 	}, func(reference video.Reference, results [][]*mvccpb.KeyValue) error {
 		current, err := decodeCurrent(results[0], results[1])
 		if err != nil || len(results[2]) > 0 || current.record != nil && current.record.Version == reference.Version {
@@ -36,12 +37,12 @@ func (c *Catalog) ListRemovalMarkers(ctx context.Context, shardIndex int, refere
 			if byID[reference.ID] = markers; current.record != nil {
 				markers.Successor, successors = []video.Marker{NewRecordMarker(current.record)}, append(successors, current.record)
 			} else if !current.deletedAt.IsZero() {
-				markers.Successor = []video.Marker{newDeletionMarker(reference.ID, encodeTime(current.deletedAt))}
+				markers.Successor = []video.Marker{newDeletionMarker(reference.ID, schema.EncodeTime(current.deletedAt))}
 			}
 		}
 		removedAt := time.Unix(0, math.MaxInt64) // for a version that never had a record
-		_, err = decodeOptionalValue(results[3], &removedAt)
-		markers.Removed = append(markers.Removed, newRemovalMarker(reference, encodeTime(removedAt)))
+		_, err = schema.DecodeOptionalValue(results[3], &removedAt)
+		markers.Removed = append(markers.Removed, newRemovalMarker(reference, schema.EncodeTime(removedAt)))
 		return err
 	})
 	if err != nil {

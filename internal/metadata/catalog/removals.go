@@ -10,12 +10,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
-	// removalPrefix has removalSlotCount keys. Each removal of a version overwrites one with its
-	// reference, so etcd's revision history is the log of removals (journal/takedowns.md).
-	removalPrefix    = "removal/"
 	removalSlotCount = 64
 	// maxRemovalRounds bounds the reads of one ListRemovals.
 	maxRemovalRounds = 64
@@ -28,15 +26,15 @@ func getRemovalSlot(version video.Version) byte { return version[0] % removalSlo
 
 // recordRemoval returns the operation that tells gateways about the removal of record.
 func recordRemoval(record *video.Record) clientv3.Op {
-	slotKey := fmt.Sprintf("%s%02x", removalPrefix, getRemovalSlot(record.Version))
-	return clientv3.OpPut(slotKey, encodeValue(record.Reference()))
+	slotKey := fmt.Sprintf("%s%02x", schema.RemovalPrefix, getRemovalSlot(record.Version))
+	return clientv3.OpPut(slotKey, schema.EncodeValue(record.Reference()))
 }
 
 // ListRemovals returns the versions that were removed from a shard after afterRevision, and the
 // revision for the next call. That revision is also valid with ErrRemovalsUnknown.
 func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevision int64) (removed []video.Reference, revision int64, err error) {
 	shard := c.shards[shardIndex]
-	latest, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(removalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1)))
+	latest, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(schema.RemovalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1)))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -48,13 +46,13 @@ func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevisio
 		previousValues := make([]clientv3.Op, len(entries))
 		for index, entry := range entries {
 			var reference video.Reference
-			if err := decodeValue(entry, &reference); err != nil {
+			if err := schema.DecodeValue(entry, &reference); err != nil {
 				return nil, revision, errors.Join(ErrRemovalsUnknown, err)
 			}
 			removed = append(removed, reference)
 			previousValues[index] = clientv3.OpGet(string(entry.Key), clientv3.WithRev(entry.ModRevision-1), clientv3.WithMinModRev(afterRevision+1))
 		}
-		results, err := shard.read(ctx, previousValues...)
+		results, err := shard.Read(ctx, previousValues...)
 		if errors.Is(err, rpctypes.ErrCompacted) || round == maxRemovalRounds {
 			return nil, revision, ErrRemovalsUnknown
 		}

@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -19,10 +22,10 @@ func TestRemovedNodeReturnsAsRetiredUnlessItsDirectoriesAreEmpty(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, client.RemoveNode(ctx, name, func(cluster.Node) error { return nil }))
 	}
-	var backup bytes.Buffer
-	_, err := client.WriteBackup(ctx, "cluster", &backup)
+	var archive bytes.Buffer
+	_, err := backup.Write(ctx, client, "cluster", &archive)
 	require.NoError(t, err)
-	_, err = restored.RestoreBackup(ctx, "cluster", &backup)
+	_, err = backup.Restore(ctx, restored, "cluster", &archive)
 	require.NoError(t, err)
 
 	for _, store := range []*catalog.Catalog{client, restored} {
@@ -49,10 +52,10 @@ func TestRemovedNodeIsNoLongerUnread(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, client.BeginIncarnation(ctx))
 	leadership := electRebuildController(t, client)
-	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *registry.RebuildState) {
 		state.UnreadNodes = map[video.NodeID]string{1: "removed", 2: "absent"}
 	}))
-	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }), catalog.ErrRebuilding)
+	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }), registry.ErrRebuilding)
 	require.NoError(t, leadership.CompleteRebuild(ctx, nil, 0))
 	require.NoError(t, client.RemoveNode(ctx, "removed", func(cluster.Node) error { return nil }))
 	state, err := client.GetRebuildState(ctx)
@@ -60,7 +63,7 @@ func TestRemovedNodeIsNoLongerUnread(t *testing.T) {
 	require.Equal(t, []string{"absent"}, state.ListAwaitedNodes())
 
 	require.NoError(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }))
-	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }), catalog.ErrNotFound)
+	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }), kv.ErrNotFound)
 	state, err = client.GetRebuildState(ctx)
 	require.NoError(t, err)
 	require.Empty(t, state.UnreadNodes)
@@ -70,7 +73,7 @@ func TestUnreadNodeKeepsItsIDIfItStartsWithoutItsDisk(t *testing.T) {
 	client, ctx := memoryetcd.Start(t, 1).Connect(), t.Context()
 	require.NoError(t, client.BeginIncarnation(ctx))
 	leadership := electRebuildController(t, client)
-	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *registry.RebuildState) {
 		state.UnreadNodes = map[video.NodeID]string{3: "unmounted", 4: "removed", 5: "node-5", 6: "renamed"}
 	}))
 	require.NoError(t, leadership.CompleteRebuild(ctx, nil, 6))

@@ -8,6 +8,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -16,11 +19,11 @@ const statusRetryDelay = 100 * time.Millisecond
 // findUsedShard returns the first shard that has been opened, or in which a restore or rebuild has begun, or nil.
 func (c *Catalog) findUsedShard(ctx context.Context) (*shard, error) {
 	for _, shard := range c.shards {
-		results, err := shard.read(ctx, clientv3.OpGet(shardCountKey), clientv3.OpGet(rebuildKey), clientv3.OpGet(reconcileKey))
+		results, err := shard.Read(ctx, clientv3.OpGet(schema.ShardCountKey), clientv3.OpGet(schema.RebuildKey), clientv3.OpGet(schema.ReconcileKey))
 		if err != nil || len(results[0])+len(results[1])+len(results[2]) > 0 {
 			return shard, err
 		}
-		if records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil || len(records.Kvs) > 0 {
+		if records, err := shard.Get(ctx, schema.CurrentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil || len(records.Kvs) > 0 {
 			return shard, err
 		}
 	}
@@ -31,12 +34,12 @@ func (c *Catalog) findUsedShard(ctx context.Context) (*shard, error) {
 func (c *Catalog) Create(ctx context.Context) error {
 	used, err := c.findUsedShard(ctx)
 	if err == nil && used != nil {
-		return fmt.Errorf("the catalog has been created already, or its restore or rebuild has begun: shard %d is in use, expected an empty one", used.index)
+		return fmt.Errorf("the catalog has been created already, or its restore or rebuild has begun: shard %d is in use, expected an empty one", used.Index)
 	}
 	// If this is interrupted after shard 0, confirmShard opens the others.
 	for index := 0; index < len(c.shards) && err == nil; index++ {
 		err = c.shards[index].update(ctx, func(context.Context) (*change, error) {
-			return &change{operations: []clientv3.Op{c.shards[index].markOpened()}}, nil
+			return &change{operations: []clientv3.Op{registry.MarkOpened(c.ShardCount())}}, nil
 		})
 	}
 	return err
@@ -51,16 +54,16 @@ func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 	if used, err := c.findUsedShard(ctx); err != nil || used == c.shards[0] {
 		return err
 	} else if used != nil { // Shard 0 may never have been read, but it then has the storage nodes.
-		if counter, err := c.readNodeCounter(ctx); err != nil || counter.getLastID() > 0 {
+		if counter, err := c.ReadNodeCounter(ctx); err != nil || counter.GetLastID() > 0 {
 			return err
 		}
-		return fmt.Errorf("%w (shard 0 is empty, but shard %d is not)", ErrShardLost, used.index)
+		return fmt.Errorf("%w (shard 0 is empty, but shard %d is not)", ErrShardLost, used.Index)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, kv.CallTimeout)
 	defer cancel()
 	for {
 		var failures []error
-		statuses := GetMemberStatuses(ctx, c.memberClient, c.credentials.ReloadIdentity())
+		statuses := kv.GetMemberStatuses(ctx, c.memberClient, c.credentials.ReloadIdentity())
 		for _, status := range statuses {
 			if status.Err != nil {
 				failures = append(failures, status.Err)
@@ -71,7 +74,7 @@ func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 		if 2*len(failures) < len(statuses) {
 			return nil
 		} else if !wait.Sleep(ctx, statusRetryDelay) {
-			return fmt.Errorf("%w: %d of %d members have confirmed that the cluster is new, expected a majority: %w", ErrUnavailable, len(statuses)-len(failures), len(statuses), errors.Join(failures...))
+			return fmt.Errorf("%w: %d of %d members have confirmed that the cluster is new, expected a majority: %w", kv.ErrUnavailable, len(statuses)-len(failures), len(statuses), errors.Join(failures...))
 		}
 	}
 }

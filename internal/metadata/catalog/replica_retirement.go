@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // RetireReplica removes a read replica from its record, for the node that stores it. After nil no record
@@ -27,7 +28,7 @@ func (c *Catalog) RetireReplica(ctx context.Context, reference video.Reference, 
 			return nil, fmt.Errorf("%w: replica %s has an open intent", ErrEditConflict, replica.Key(reference.Version))
 		}
 		stored, err := shard.readVersion(ctx, reference)
-		if err != nil && !errors.Is(err, ErrNotFound) { // A rebuild or a salvage recovers a record without its replicas.
+		if err != nil && !errors.Is(err, kv.ErrNotFound) { // A rebuild or a salvage recovers a record without its replicas.
 			return nil, err
 		}
 		if isReferenced := err == nil && slices.ContainsFunc(stored.Extras, replica.IsSameFile); !isReferenced && isUrgent {

@@ -10,6 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // ListVersions returns a video's current record, which may be nil, and its retained records, the
@@ -20,13 +22,13 @@ func (c *Catalog) ListVersions(ctx context.Context, id string) (*video.Record, [
 }
 
 func (s *shard) readVersions(ctx context.Context, id string) (current currentVersion, retained []video.Record, err error) {
-	results, err := s.readComplete(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(deletionPrefix+id), clientv3.OpGet(replacedPrefix+id+"/", clientv3.WithPrefix()))
+	results, err := s.readComplete(ctx, clientv3.OpGet(schema.CurrentPrefix+id), clientv3.OpGet(schema.DeletionPrefix+id), clientv3.OpGet(schema.ReplacedPrefix+id+"/", clientv3.WithPrefix()))
 	if err != nil {
 		return current, nil, err
 	}
 	for _, entry := range results[2] {
 		var record video.Record
-		if err := decodeRecord(entry, &record); err != nil {
+		if err := schema.DecodeRecord(entry, &record); err != nil {
 			return current, nil, err
 		}
 		retained = append(retained, record)
@@ -57,8 +59,8 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 	shard := c.getShard(reference.ID)
 	receipt := &Receipt{}
 	err = c.updateOnce(ctx, reference.ID, receipt, func(ctx context.Context) (*change, error) {
-		readPurges := clientv3.OpGet(unfinishedPurgePrefix+reference.ID+"/", clientv3.WithPrefix())
-		results, err := shard.readComplete(ctx, append(getVersionKeys(reference), readPurges, clientv3.OpGet(deletionPrefix+reference.ID))...)
+		readPurges := clientv3.OpGet(schema.UnfinishedPurgePrefix+reference.ID+"/", clientv3.WithPrefix())
+		results, err := shard.readComplete(ctx, append(getVersionKeys(reference), readPurges, clientv3.OpGet(schema.DeletionPrefix+reference.ID))...)
 		if err != nil {
 			return nil, err
 		}
@@ -68,14 +70,14 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 			return nil, err
 		}
 		if current.isDeleted(&target.Record) {
-			return nil, fmt.Errorf("version %s of video %q was deleted: %w", reference.Version, reference.ID, ErrNotFound)
+			return nil, fmt.Errorf("version %s of video %q was deleted: %w", reference.Version, reference.ID, kv.ErrNotFound)
 		}
 		if restored, replaced = &target.Placement, nil; target.ExpiresAt.IsZero() {
 			receipt.setRecords(&restored.Record, nil)
 			return nil, precondition.Check(current.record)
 		}
 		if target.ExpiresAt.Before(c.Now()) {
-			return nil, fmt.Errorf("version %s of video %q has expired: %w", reference.Version, reference.ID, ErrNotFound)
+			return nil, fmt.Errorf("version %s of video %q has expired: %w", reference.Version, reference.ID, kv.ErrNotFound)
 		}
 		isNotPurged, err := checkNotPurged(&target.Record, results[len(results)-2])
 		if err != nil {
@@ -85,7 +87,7 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
-		next := &change{conditions: []clientv3.Cmp{target.isUnchanged(), isNotPurged}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
+		next := &change{conditions: []clientv3.Cmp{target.isUnchanged(), isNotPurged}, operations: []clientv3.Op{clientv3.OpDelete(schema.FormatRecordKey(&target.Record))}}
 		restored.ExpiresAt, replaced = time.Time{}, current.record
 		current.replace(next, &restored.Record, c.Now(), retainReplacedFor)
 		receipt.setRecords(&restored.Record, replaced)

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
@@ -28,7 +29,7 @@ func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
 	t.Run("creation overtaken between its read and its write", func(t *testing.T) {
 		record := beginUpload(t, "created")
 		var winner *video.Record
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 			winner = commitVersion(t, record.ID)
 			require.False(t, send())
 		})
@@ -38,7 +39,7 @@ func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
 	})
 	t.Run("conditional commit with a lost response", func(t *testing.T) {
 		first, record := commitVersion(t, "lost"), beginUpload(t, "lost")
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) { require.True(t, send()) })
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) { require.True(t, send()) })
 		options := catalog.CommitOptions{Precondition: video.Precondition{IfMatch: first.Version.FormatEntityTag()}, RetainReplacedFor: time.Hour}
 		for range 2 {
 			replaced, err := client.CommitUploadWithOptions(ctx, record, options)
@@ -49,7 +50,7 @@ func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
 	t.Run("conditional delete overtaken by an upload", func(t *testing.T) {
 		commitVersion(t, "deleted")
 		second := commitVersion(t, "deleted")
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 			commitVersion(t, second.ID)
 			require.False(t, send())
 		})
@@ -61,7 +62,7 @@ func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
 	t.Run("rollback applied, then overwritten", func(t *testing.T) {
 		first, second := commitVersion(t, "overwritten"), commitVersion(t, "overwritten")
 		var third *video.Record
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 			require.True(t, send())
 			third = commitVersion(t, first.ID)
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
@@ -27,7 +28,7 @@ func TestSearchMatchesAFilterOfAllIDs(t *testing.T) {
 		id := drawID(5)
 		records[id] = catalogtest.NewRecord(id, 1)
 	}
-	require.NoError(t, client.LoadRecords(t.Context(), maps.Values(records)))
+	require.NoError(t, backup.LoadRecords(t.Context(), client, maps.Values(records)))
 	normalize := strings.NewReplacer("A", "a", "Z", "z", ".", "-", "_", "-").Replace
 	for range 100 {
 		prefix, after, limit := drawID(3), drawID(4)[random.IntN(2):], 1+random.IntN(20)

@@ -11,18 +11,19 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestShardInItsTakedownReserveRefusesOnlyNewUploads(t *testing.T) {
 	var isFull atomic.Bool
 	refuseCall := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		headers, _ := metadata.FromOutgoingContext(ctx)
-		if err := catalog.RefuseNewUpload(metadata.NewIncomingContext(ctx, headers), request); err != nil && isFull.Load() {
+		if err := kv.RefuseNewUpload(metadata.NewIncomingContext(ctx, headers), request); err != nil && isFull.Load() {
 			return err
 		}
 		return invoke(ctx, method, request, reply, connection, options...)
 	}
-	endpoints, err := catalog.ListEndpoints(catalogtest.StartCredentials(t, 1))
+	endpoints, err := kv.ListEndpoints(catalogtest.StartCredentials(t, 1))
 	require.NoError(t, err)
 	endpoints.DialOptions = append(endpoints.DialOptions, grpc.WithChainUnaryInterceptor(refuseCall))
 	store, err := catalog.Connect(endpoints)

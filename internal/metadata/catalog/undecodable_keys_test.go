@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 func TestUndecodableKeysStopNoTakedown(t *testing.T) {
@@ -24,7 +25,7 @@ func TestUndecodableKeysStopNoTakedown(t *testing.T) {
 
 	catalogtest.PutRawValue(t, credentials, "invalid", "deleted/other")
 	var visitedIDs, skippedKeys []string
-	ctx = catalog.SkipUndecodableKeys(ctx, func(failure *catalog.DecodeError) { skippedKeys = append(skippedKeys, failure.Key) })
+	ctx = schema.SkipUndecodableKeys(ctx, func(failure *schema.DecodeError) { skippedKeys = append(skippedKeys, failure.Key) })
 	require.NoError(t, client.ScanWitnessMarkers(ctx, 0, func(string) bool { return true }, func(id string, _ []video.Marker) { visitedIDs = append(visitedIDs, id) }))
 	require.Contains(t, visitedIDs, "pilot")
 	require.Contains(t, skippedKeys, "deleted/other")

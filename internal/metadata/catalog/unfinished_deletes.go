@@ -12,24 +12,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
-	// unfinishedDeletePrefix + <id> holds the time of a delete that may not have removed the retained versions and the premiere.
-	unfinishedDeletePrefix = "deleting/"
-	// needsNoticesSuffix follows that key if the gateway has a purge hook. No video ID matches it.
-	needsNoticesSuffix = "/+notices"
 	// unfinishedDeleteDelay keeps the controller's purges from conflicting with those of a working gateway.
 	unfinishedDeleteDelay    = 2 * time.Second
 	maxConcurrentCompletions = 32
 )
 
 func recordUnfinishedDelete(id string, now time.Time, needsNotices bool) clientv3.Op {
-	key := unfinishedDeletePrefix + id
+	key := schema.UnfinishedDeletePrefix + id
 	if needsNotices {
-		key += needsNoticesSuffix
+		key += schema.NeedsNoticesSuffix
 	}
-	return clientv3.OpPut(key, encodeValue(now))
+	return clientv3.OpPut(key, schema.EncodeValue(now))
 }
 
 // FinishDeletes completes the shard's interrupted deletes and purges.
@@ -41,21 +39,21 @@ func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 			return
 		}
 		completions.Go(func() error {
-			id := parseVideoID(entry.Key)
+			id := schema.ParseVideoID(entry.Key)
 			if err := l.runConfirmed(ctx, id, func(ctx context.Context) error { return completeWrite(ctx, id) }); err != nil {
-				return SkipDecodeError(ctx, err)
+				return schema.SkipDecodeError(ctx, err)
 			}
 			key := string(entry.Key)
-			return l.applyFenced(ctx, shardIndex, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+			return l.ApplyFenced(ctx, shardIndex, clientv3.OpTxn([]clientv3.Cmp{kv.HasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
 		})
 	}
-	deletesErr := scanValues(ctx, l.shards[shardIndex], unfinishedDeletePrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
+	deletesErr := kv.ScanValues(ctx, l.Shards[shardIndex], schema.UnfinishedDeletePrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
 		startCompletion(entry, deletedAt, func(ctx context.Context, id string) error {
-			return l.completeDelete(ctx, id, strings.HasSuffix(string(entry.Key), needsNoticesSuffix))
+			return l.completeDelete(ctx, id, strings.HasSuffix(string(entry.Key), schema.NeedsNoticesSuffix))
 		})
 		return nil
 	})
-	purgesErr := scanValues(ctx, l.shards[shardIndex], unfinishedPurgePrefix, func(entry *mvccpb.KeyValue, unfinished unfinishedPurge) error {
+	purgesErr := kv.ScanValues(ctx, l.Shards[shardIndex], schema.UnfinishedPurgePrefix, func(entry *mvccpb.KeyValue, unfinished unfinishedPurge) error {
 		startCompletion(entry, unfinished.CommittedAt, func(ctx context.Context, id string) error {
 			return l.resumePurge(ctx, id, &unfinished.Purge, unfinished.NeedsNotices)
 		})

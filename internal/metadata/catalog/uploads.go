@@ -11,6 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
@@ -62,13 +64,13 @@ func (c *Catalog) updateIntent(ctx context.Context, reference video.Reference, p
 // prepareIntent returns the change that prepare returns, on the condition that the intent is
 // unchanged. It also stores the intent as prepare left it. An absent intent has State 0.
 func (c *Catalog) prepareIntent(ctx context.Context, reference video.Reference, prepare func(context.Context, *UploadIntent) (*change, error)) (*change, error) {
-	shard, key := c.getShard(reference.ID), formatVersionKey(uploadPrefix, reference)
+	shard, key := c.getShard(reference.ID), schema.FormatVersionKey(schema.UploadPrefix, reference)
 	results, err := shard.readComplete(ctx, clientv3.OpGet(key))
 	if err != nil {
 		return nil, err
 	}
 	var intent UploadIntent
-	revision, err := decodeOptionalValue(results[0], &intent)
+	revision, err := schema.DecodeOptionalValue(results[0], &intent)
 	if err != nil {
 		return nil, err
 	}
@@ -76,11 +78,11 @@ func (c *Catalog) prepareIntent(ctx context.Context, reference video.Reference, 
 	if err != nil || next == nil {
 		return nil, err
 	}
-	store := clientv3.OpPut(key, encodeValue(intent))
+	store := clientv3.OpPut(key, schema.EncodeValue(intent))
 	if intent.State == 0 {
 		store = clientv3.OpDelete(key)
 	}
-	next.conditions, next.operations = append(next.conditions, hasRevision(key, revision)), append(next.operations, store)
+	next.conditions, next.operations = append(next.conditions, kv.HasRevision(key, revision)), append(next.operations, store)
 	return next, nil
 }
 
@@ -100,7 +102,7 @@ func (i *UploadIntent) checkPending() error {
 	case UploadAborted:
 		return ErrUploadAborted
 	default:
-		return fmt.Errorf("intent: %w", ErrNotFound)
+		return fmt.Errorf("intent: %w", kv.ErrNotFound)
 	}
 }
 
@@ -137,7 +139,7 @@ func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, co
 		return err
 	}
 	deadline := c.Now().Add(uploadTimeout)
-	return c.updateIntent(withNewUploadHeader(ctx), reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+	return c.updateIntent(kv.WithNewUploadHeader(ctx), reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
 		if intent.State == 0 {
 			intent.State = UploadPending
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func requireRetired(t *testing.T, client *catalog.Catalog, record *video.Record, expected []video.Copy) {
@@ -55,7 +56,7 @@ func TestExpiredUploadCannotCommit(t *testing.T) {
 	require.ErrorIs(t, client.UpdateUpload(ctx, record.Reference(), nil), catalog.ErrUploadAborted)
 	require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), catalog.ErrUploadAborted)
 	require.NoError(t, client.ExpireUpload(ctx, record.Reference(), time.Now().Add(time.Hour)))
-	require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), catalog.ErrNotFound)
+	require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), kv.ErrNotFound)
 	requireRetired(t, client, record, record.Homes[:])
 }
 
@@ -66,7 +67,7 @@ func TestUnknownOutcomes(t *testing.T) {
 	t.Run("commit applied, then overwritten", func(t *testing.T) {
 		first, second := catalogtest.NewRecord("a", 1), catalogtest.NewRecord("a", 1)
 		require.NoError(t, client.BeginUpload(ctx, first.Reference(), first.Homes[:]))
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 			require.True(t, send())
 			require.NoError(t, catalogtest.Commit(ctx, other, second))
 		})
@@ -84,7 +85,7 @@ func TestUnknownOutcomes(t *testing.T) {
 		record := catalogtest.NewRecord("b", 1)
 		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
 		var sendDelayed func() bool
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) { sendDelayed = send })
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) { sendDelayed = send })
 		require.NoError(t, catalogtest.CommitIntent(ctx, client, record, time.Hour))
 		require.NoError(t, client.DeleteVideo(ctx, record.ID))
 		require.False(t, sendDelayed())
@@ -92,7 +93,7 @@ func TestUnknownOutcomes(t *testing.T) {
 	t.Run("commit delayed beyond an abort", func(t *testing.T) {
 		record := catalogtest.NewRecord("c", 1)
 		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
-		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+		client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 			require.NoError(t, other.AbortUpload(ctx, record.Reference()))
 			require.False(t, send())
 		})
@@ -102,7 +103,7 @@ func TestUnknownOutcomes(t *testing.T) {
 		t.Run(id+", then uploaded again", func(t *testing.T) {
 			first, second := catalogtest.NewRecord(id, 1), catalogtest.NewRecord(id, 1)
 			require.NoError(t, catalogtest.Commit(ctx, other, first))
-			client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
+			client.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
 				require.Equal(t, isApplied, isApplied && send())
 				require.NoError(t, catalogtest.Commit(ctx, other, second))
 			})
@@ -114,7 +115,7 @@ func TestUnknownOutcomes(t *testing.T) {
 			}
 			// The upload replaced first, so it is ordered before the delete, which was still in progress.
 			_, err := client.GetVideo(ctx, id)
-			require.ErrorIs(t, err, catalog.ErrNotFound)
+			require.ErrorIs(t, err, kv.ErrNotFound)
 			requireRetired(t, client, second, second.Homes[:])
 		})
 	}

@@ -11,14 +11,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
-	// usedRequestPrefix + <id>/<request ID> outlasts the Receipt of a request that has changed the catalog
-	// or was retried, and rejects its delayed attempts. It holds the time of the write.
-	usedRequestPrefix = "e/"
-	// partialEffectSuffix follows that key once a request to v0.7.0 has had an effect before the commit of its Receipt.
-	partialEffectSuffix = "/partial"
 	// UsedRequestRetention is how long the catalog and the storage nodes' listings have a used request.
 	UsedRequestRetention = 7 * 24 * time.Hour
 	// maxUsedRequestCount keys take about 1 GB. More could fill a shard, which would then refuse takedowns for days.
@@ -27,18 +24,18 @@ const (
 
 func (c *Catalog) formatUsedRequestKey(id string, attempt *Attempt) string {
 	_, receiptKey := c.locateReceipt(id, attempt)
-	return usedRequestPrefix + strings.TrimPrefix(receiptKey, uploadPrefix)
+	return schema.UsedRequestPrefix + strings.TrimPrefix(receiptKey, schema.UploadPrefix)
 }
 
 // addUsedRequest extends the commit of a receipt. A refusal also requires that there was no partial effect.
 // It reports whether next writes the request's key.
 func (c *Catalog) addUsedRequest(next *change, id string, attempt *Attempt, isRefusal bool) (isUsed bool) {
 	key := c.formatUsedRequestKey(id, attempt)
-	if next.conditions = append(next.conditions, hasRevision(key, 0)); isRefusal {
-		next.conditions = append(next.conditions, hasRevision(key+partialEffectSuffix, 0))
+	if next.conditions = append(next.conditions, kv.HasRevision(key, 0)); isRefusal {
+		next.conditions = append(next.conditions, kv.HasRevision(key+schema.PartialEffectSuffix, 0))
 	}
 	if isUsed = len(next.operations) > 0 || !attempt.firstSentAt.IsZero(); isUsed {
-		next.operations = append(next.operations, clientv3.OpPut(key, encodeValue(c.Now())))
+		next.operations = append(next.operations, clientv3.OpPut(key, schema.EncodeValue(c.Now())))
 	}
 	return isUsed
 }
@@ -77,16 +74,16 @@ func (c *Catalog) writeRequestMarker(ctx context.Context, id string) error {
 	if err == nil {
 		GetAttempt(ctx).requestMarker.CompareAndSwap(marker, nil)
 	} else if errors.Is(err, ErrTooFewMarkers) { // Its text claims an effect.
-		return fmt.Errorf("%w: too few storage nodes stored the idempotency key of the request for video %q: repeat the request", ErrUnavailable, id)
+		return fmt.Errorf("%w: too few storage nodes stored the idempotency key of the request for video %q: repeat the request", kv.ErrUnavailable, id)
 	}
 	return err
 }
 
 // ScanRequestMarkers visits the marker of each used request of a shard's videos.
 func (c *Catalog) ScanRequestMarkers(ctx context.Context, shardIndex int, visit func(id string, markers []video.Marker)) error {
-	return scanValues(ctx, c.shards[shardIndex], usedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) error {
-		reference, err := parseVersionKey(entry.Key)
-		if err == nil && video.ValidateID(reference.ID) == nil && !strings.HasSuffix(string(entry.Key), partialEffectSuffix) {
+	return kv.ScanValues(ctx, c.Shards[shardIndex], schema.UsedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) error {
+		reference, err := schema.ParseVersionKey(entry.Key)
+		if err == nil && video.ValidateID(reference.ID) == nil && !strings.HasSuffix(string(entry.Key), schema.PartialEffectSuffix) {
 			marker := newMarker(video.Reference{ID: reference.ID})
 			marker.Request = &video.UsedRequest{ID: reference.Version, UsedAt: usedAt.Unix()}
 			visit(reference.ID, []video.Marker{marker})
@@ -96,15 +93,15 @@ func (c *Catalog) ScanRequestMarkers(ctx context.Context, shardIndex int, visit 
 }
 
 func putUsedRequest(id string, request video.UsedRequest) clientv3.Op {
-	return clientv3.OpPut(formatVersionKey(usedRequestPrefix, video.Reference{ID: id, Version: request.ID}), encodeValue(time.Unix(request.UsedAt, 0)))
+	return clientv3.OpPut(schema.FormatVersionKey(schema.UsedRequestPrefix, video.Reference{ID: id, Version: request.ID}), schema.EncodeValue(time.Unix(request.UsedAt, 0)))
 }
 
 // checkUnusedRequest returns ErrOutcomeUnknown if a condition of addUsedRequest fails.
 func (c *Catalog) checkUnusedRequest(ctx context.Context, id string, attempt *Attempt, isRefusal bool) error {
 	shard, receiptKey := c.locateReceipt(id, attempt)
 	key := c.formatUsedRequestKey(id, attempt)
-	stored, err := shard.readKeys(ctx, receiptKey, key, key+partialEffectSuffix)
-	if stored[receiptKey] == nil && (stored[key] != nil || isRefusal && stored[key+partialEffectSuffix] != nil) {
+	stored, err := shard.ReadKeys(ctx, receiptKey, key, key+schema.PartialEffectSuffix)
+	if stored[receiptKey] == nil && (stored[key] != nil || isRefusal && stored[key+schema.PartialEffectSuffix] != nil) {
 		return ErrOutcomeUnknown
 	}
 	return err
@@ -115,7 +112,7 @@ func (c *Catalog) recordRetry(ctx context.Context, id string, attempt *Attempt) 
 	shard, _ := c.locateReceipt(id, attempt)
 	isUsed := false
 	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
-		_, revision, err := shard.readRawValue(ctx, c.formatUsedRequestKey(id, attempt))
+		_, revision, err := shard.ReadRawValue(ctx, c.formatUsedRequestKey(id, attempt))
 		if isUsed = revision != 0; err != nil || isUsed || attempt.firstSentAt.IsZero() {
 			return nil, err
 		}
@@ -138,18 +135,18 @@ func (l *Leadership) ExpireUsedRequests(ctx context.Context, shardIndex int, now
 func (l *Leadership) expireUsedRequests(ctx context.Context, shardIndex int, now time.Time, retention time.Duration, maxKeyCount int) (keyCount int, err error) {
 	var deletions []clientv3.Op
 	keyCountByAge := map[time.Duration]int{}
-	err = scanValues(ctx, l.shards[shardIndex], usedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) (err error) {
+	err = kv.ScanValues(ctx, l.Shards[shardIndex], schema.UsedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) (err error) {
 		keyCountByAge[now.Sub(usedAt).Truncate(time.Hour)]++
 		if keyCount++; now.Sub(usedAt) > retention {
 			deletions = append(deletions, clientv3.OpDelete(string(entry.Key)))
 		}
-		if len(deletions) == entriesPerBatch {
-			err, deletions = l.applyFenced(ctx, shardIndex, deletions...), nil
+		if len(deletions) == kv.EntriesPerBatch {
+			err, deletions = l.ApplyFenced(ctx, shardIndex, deletions...), nil
 		}
 		return err
 	})
 	if err == nil && len(deletions) > 0 {
-		err = l.applyFenced(ctx, shardIndex, deletions...)
+		err = l.ApplyFenced(ctx, shardIndex, deletions...)
 	}
 	for age, newerCount := time.Hour, keyCountByAge[0]; err == nil && age < retention; age += time.Hour {
 		if newerCount += keyCountByAge[age]; newerCount > maxKeyCount {

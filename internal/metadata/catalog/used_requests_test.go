@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -16,13 +17,13 @@ func TestOldestUsedRequestsExpireBeyondTheMaximumCount(t *testing.T) {
 	require.NoError(t, err)
 	ages := []time.Duration{time.Minute, 59 * time.Minute, 90 * time.Minute, 24 * time.Hour, 6 * 24 * time.Hour}
 	for _, age := range ages {
-		require.NoError(t, client.shards[0].setValue(ctx, fmt.Sprint(usedRequestPrefix, "pilot/", age), encodeValue(now.Add(-age-time.Second))))
+		require.NoError(t, client.shards[0].SetValue(ctx, fmt.Sprint(schema.UsedRequestPrefix, "pilot/", age), schema.EncodeValue(now.Add(-age-time.Second))))
 	}
 	for maxKeyCount := len(ages); maxKeyCount > 0; maxKeyCount-- {
 		_, err := leadership.expireUsedRequests(ctx, 0, now, UsedRequestRetention, maxKeyCount)
 		require.NoError(t, err)
 		for index, age := range ages {
-			_, revision, err := client.shards[0].readRawValue(ctx, fmt.Sprint(usedRequestPrefix, "pilot/", age))
+			_, revision, err := client.shards[0].ReadRawValue(ctx, fmt.Sprint(schema.UsedRequestPrefix, "pilot/", age))
 			require.NoError(t, err)
 			require.Equal(t, index < maxKeyCount || age < time.Hour, revision != 0, "age is %s, maxKeyCount is %d", age, maxKeyCount)
 		}

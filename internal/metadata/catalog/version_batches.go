@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // versionsPerRead keeps a transaction within etcd's 128 operations.
@@ -29,7 +30,7 @@ func (c *Catalog) GetVersions(ctx context.Context, shardIndex int, references []
 		for index, reference := range batch {
 			stored, err := selectVersion(reference, results[index*keyCount:][:keyCount])
 			switch {
-			case errors.Is(err, ErrNotFound):
+			case errors.Is(err, kv.ErrNotFound):
 				placements = append(placements, nil)
 			case err != nil:
 				return nil, err

@@ -11,6 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // RetirementGrace is how long the copies of a deleted version or an aborted upload remain stored,
@@ -18,7 +20,7 @@ import (
 const RetirementGrace = 5 * time.Second
 
 // ErrVersionNotFound is ErrNotFound for one version of a video that may exist.
-var ErrVersionNotFound = fmt.Errorf("%w", ErrNotFound)
+var ErrVersionNotFound = fmt.Errorf("%w", kv.ErrNotFound)
 
 // Retirement is the evidence that copies are no longer referenced and never will be again. It is
 // written in the transaction that removes the last reference.
@@ -31,18 +33,18 @@ type Retirement struct {
 // putRetirement returns the operation that stores retirement. Keys sort by NotBefore.
 func putRetirement(retirement Retirement) clientv3.Op {
 	key := fmt.Sprintf("%s%016x/%s", formatRetirementPrefix(retirement.NotBefore), rand.Uint64(), retirement.Reference.ID)
-	return clientv3.OpPut(key, encodeValue(retirement))
+	return clientv3.OpPut(key, schema.EncodeValue(retirement))
 }
 
 // putRecord returns the operation that stores a current or replaced record.
 func putRecord(record *video.Record) clientv3.Op {
-	return clientv3.OpPut(formatRecordKey(record), encodeRecord(record))
+	return clientv3.OpPut(schema.FormatRecordKey(record), schema.EncodeRecord(record))
 }
 
 // putExtras returns the operation that stores a batch of extra copies. Every transaction that
 // changes a batch also rewrites the record, so the record's revision covers the whole placement.
 func putExtras(reference video.Reference, batchID uint64, copies []video.Copy) clientv3.Op {
-	return clientv3.OpPut(formatExtrasKey(reference, batchID), encodeCopies(copies))
+	return clientv3.OpPut(schema.FormatExtrasKey(reference, batchID), schema.EncodeCopies(copies))
 }
 
 // storedVersion is a placement as it was read at one revision.
@@ -53,7 +55,7 @@ type storedVersion struct {
 
 // isUnchanged is the condition that neither the record nor its extra copies have changed.
 func (v *storedVersion) isUnchanged() clientv3.Cmp {
-	return hasRevision(formatRecordKey(&v.Record), v.revision)
+	return kv.HasRevision(schema.FormatRecordKey(&v.Record), v.revision)
 }
 
 // retire returns the change that removes the version and retires all its copies.
@@ -65,34 +67,18 @@ func (v *storedVersion) retire(now time.Time) *change {
 func retirePlacement(placement *video.Placement, removalOrder uint64, now time.Time) []clientv3.Op {
 	reference := placement.Reference()
 	return []clientv3.Op{
-		clientv3.OpDelete(formatRecordKey(&placement.Record)),
-		clientv3.OpDelete(formatVersionKey(extrasPrefix, reference)+"/", clientv3.WithPrefix()),
-		clientv3.OpDelete(formatVersionKey(publicPrefix, reference), clientv3.WithPrefix()),
+		clientv3.OpDelete(schema.FormatRecordKey(&placement.Record)),
+		clientv3.OpDelete(schema.FormatVersionKey(schema.ExtrasPrefix, reference)+"/", clientv3.WithPrefix()),
+		clientv3.OpDelete(schema.FormatVersionKey(schema.PublicPrefix, reference), clientv3.WithPrefix()),
 		putRetirement(Retirement{Reference: reference, Copies: placement.ListCopies(), NotBefore: now.Add(RetirementGrace)}),
 		putRemovedVersion(reference, removalOrder),
 	}
 }
 
-// decodeVersion decodes a record with those entries of extras that belong to its version.
 func decodeVersion(record *mvccpb.KeyValue, extras []*mvccpb.KeyValue) (*storedVersion, error) {
 	stored := &storedVersion{revision: record.ModRevision}
-	if err := decodeRecord(record, &stored.Record); err != nil {
+	if err := schema.DecodePlacement(record, extras, &stored.Placement); err != nil {
 		return nil, err
-	}
-	if err := decodeReplicaSection(record.Key, &stored.Placement); err != nil {
-		return nil, err
-	}
-	for _, entry := range extras {
-		reference, err := parseVersionKey(entry.Key)
-		if err != nil {
-			return nil, err
-		}
-		if reference != stored.Reference() {
-			continue
-		}
-		if stored.Extras, err = appendCopies(stored.Extras, entry); err != nil {
-			return nil, err
-		}
 	}
 	return stored, nil
 }
@@ -100,9 +86,9 @@ func decodeVersion(record *mvccpb.KeyValue, extras []*mvccpb.KeyValue) (*storedV
 // getVersionKeys returns the reads whose results selectVersion decodes.
 func getVersionKeys(reference video.Reference) []clientv3.Op {
 	return []clientv3.Op{
-		clientv3.OpGet(currentPrefix + reference.ID),
-		clientv3.OpGet(formatVersionKey(replacedPrefix, reference)),
-		clientv3.OpGet(formatVersionKey(extrasPrefix, reference)+"/", clientv3.WithPrefix()),
+		clientv3.OpGet(schema.CurrentPrefix + reference.ID),
+		clientv3.OpGet(schema.FormatVersionKey(schema.ReplacedPrefix, reference)),
+		clientv3.OpGet(schema.FormatVersionKey(schema.ExtrasPrefix, reference)+"/", clientv3.WithPrefix()),
 	}
 }
 

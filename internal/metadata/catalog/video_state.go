@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const (
@@ -58,8 +59,8 @@ func (s *shard) readVideoStates(ctx context.Context, ids []string) (states []*Vi
 	for batch := range slices.Chunk(ids, statesPerRead) {
 		var reads []clientv3.Op
 		for _, id := range batch {
-			reads = append(reads, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(deletionPrefix+id), clientv3.OpGet(takedownPrefix+id))
-			for _, prefix := range []string{replacedPrefix, extrasPrefix, publicPrefix, deletionPrefix} {
+			reads = append(reads, clientv3.OpGet(schema.CurrentPrefix+id), clientv3.OpGet(schema.DeletionPrefix+id), clientv3.OpGet(schema.TakedownPrefix+id))
+			for _, prefix := range []string{schema.ReplacedPrefix, schema.ExtrasPrefix, schema.PublicPrefix, schema.DeletionPrefix} {
 				reads = append(reads, clientv3.OpGet(prefix+id+"/", clientv3.WithPrefix()))
 			}
 		}
@@ -80,7 +81,7 @@ func (s *shard) readVideoStates(ctx context.Context, ids []string) (states []*Vi
 
 // readCurrentStates is readVideoStates for IDs that have no key but their current record.
 func (s *shard) readCurrentStates(ctx context.Context, ids []string) (states []*VideoState, err error) {
-	err = readForEach(ctx, s, ids, func(id string) []string { return []string{currentPrefix + id} }, func(id string, results [][]*mvccpb.KeyValue) error {
+	err = readForEach(ctx, s, ids, func(id string) []string { return []string{schema.CurrentPrefix + id} }, func(id string, results [][]*mvccpb.KeyValue) error {
 		state, err := decodeVideoState(id, [readsPerState][]*mvccpb.KeyValue{results[0]})
 		states = append(states, state)
 		return err
@@ -92,8 +93,8 @@ func (s *shard) readCurrentStates(ctx context.Context, ids []string) (states []*
 func (s *shard) findVideoIDs(ctx context.Context, prefixes ...string) (ids map[string]bool, err error) {
 	ids = map[string]bool{}
 	for index := 0; index < len(prefixes) && err == nil; index++ {
-		err = s.scan(ctx, prefixes[index], func(entry *mvccpb.KeyValue) error {
-			ids[parseVideoID(entry.Key)] = true
+		err = s.Scan(ctx, prefixes[index], func(entry *mvccpb.KeyValue) error {
+			ids[schema.ParseVideoID(entry.Key)] = true
 			return nil
 		})
 	}
@@ -103,9 +104,9 @@ func (s *shard) findVideoIDs(ctx context.Context, prefixes ...string) (ids map[s
 func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*VideoState, error) {
 	current, deletion, takedown, replaced, extras, patterns, removed := results[0], results[1], results[2], results[3], results[4], results[5], results[6]
 	var deletedAt time.Time
-	deletionRevision, err := decodeOptionalValue(deletion, &deletedAt)
-	state := &VideoState{ID: id, DeletionOrder: encodeTime(deletedAt), deletionRevision: deletionRevision}
-	_, takedownErr := decodeOptionalValue(takedown, &state.Takedown)
+	deletionRevision, err := schema.DecodeOptionalValue(deletion, &deletedAt)
+	state := &VideoState{ID: id, DeletionOrder: schema.EncodeTime(deletedAt), deletionRevision: deletionRevision}
+	_, takedownErr := schema.DecodeOptionalValue(takedown, &state.Takedown)
 	byVersion := map[video.Version]*VersionState{}
 	for _, entry := range slices.Concat(current, replaced) {
 		stored, err := decodeVersion(entry, extras)
@@ -116,15 +117,15 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 		state.Versions = append(state.Versions, byVersion[stored.Version])
 	}
 	for _, entry := range patterns {
-		reference, entryErr := parseVersionKey(entry.Key)
+		reference, entryErr := schema.ParseVersionKey(entry.Key)
 		if version := byVersion[reference.Version]; string(entry.Key) == formatDenyListKey(id) {
-			entryErr = decodeValue(entry, &state.DenyList)
-		} else if version != nil && bytes.HasSuffix(entry.Key, []byte(patternOrderSuffix)) {
+			entryErr = schema.DecodeValue(entry, &state.DenyList)
+		} else if version != nil && bytes.HasSuffix(entry.Key, []byte(schema.PatternOrderSuffix)) {
 			var order patternOrder
-			entryErr = decodeValue(entry, &order)
+			entryErr = schema.DecodeValue(entry, &order)
 			version.PatternOrder = order.Order
 		} else if version != nil {
-			entryErr = decodeValue(entry, &version.Patterns)
+			entryErr = schema.DecodeValue(entry, &version.Patterns)
 			version.patternRevision = entry.ModRevision
 		}
 		err = errors.Join(err, entryErr)
@@ -134,9 +135,9 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 	}
 	for _, entry := range removed {
 		var removedAt time.Time
-		reference, keyErr := parseVersionKey(entry.Key)
-		err = errors.Join(err, keyErr, decodeValue(entry, &removedAt))
-		state.RemovalOrders[reference.Version], state.removalRevisions[reference.Version] = encodeTime(removedAt), entry.ModRevision
+		reference, keyErr := schema.ParseVersionKey(entry.Key)
+		err = errors.Join(err, keyErr, schema.DecodeValue(entry, &removedAt))
+		state.RemovalOrders[reference.Version], state.removalRevisions[reference.Version] = schema.EncodeTime(removedAt), entry.ModRevision
 	}
 	return state, errors.Join(err, takedownErr)
 }

@@ -9,6 +9,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // GetVideo returns the current version, or ErrNotFound.
@@ -19,13 +21,13 @@ func (c *Catalog) GetVideo(ctx context.Context, id string) (*video.Placement, er
 
 // readCurrentVersion also returns the results of otherReads, from the same revision.
 func (c *Catalog) readCurrentVersion(ctx context.Context, id string, otherReads ...clientv3.Op) (*video.Placement, [][]*mvccpb.KeyValue, error) {
-	reads := []clientv3.Op{clientv3.OpGet(currentPrefix + id), clientv3.OpGet(extrasPrefix+id+"/", clientv3.WithPrefix())}
+	reads := []clientv3.Op{clientv3.OpGet(schema.CurrentPrefix + id), clientv3.OpGet(schema.ExtrasPrefix+id+"/", clientv3.WithPrefix())}
 	results, err := c.getShard(id).readComplete(ctx, append(reads, otherReads...)...)
 	if err != nil {
 		return nil, nil, err
 	}
 	if len(results[0]) == 0 {
-		return nil, nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+		return nil, nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
 	}
 	stored, err := decodeVersion(results[0][0], results[1])
 	if err != nil {
@@ -48,7 +50,7 @@ func (c *Catalog) updateVersionIfPresent(ctx context.Context, reference video.Re
 	shard := c.getShard(reference.ID)
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		stored, err := shard.readVersion(ctx, reference)
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, kv.ErrNotFound) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

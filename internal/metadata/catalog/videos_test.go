@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestOverwriteRetainsReplacedVersionUntilDelete(t *testing.T) {
@@ -33,9 +33,9 @@ func TestOverwriteRetainsReplacedVersionUntilDelete(t *testing.T) {
 	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
 	for _, record := range []*video.Record{first, second} {
 		_, err = client.GetVersion(ctx, record.Reference())
-		require.ErrorIs(t, err, catalog.ErrNotFound)
+		require.ErrorIs(t, err, kv.ErrNotFound)
 	}
-	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), catalog.ErrNotFound)
+	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), kv.ErrNotFound)
 	_, err = client.GetVideo(ctx, "pilot-2")
 	require.NoError(t, err)
 }
@@ -82,7 +82,7 @@ func TestRollbackDoesNotReviveADeletedVideo(t *testing.T) {
 	require.NoError(t, catalogtest.Commit(ctx, client, current))
 	require.NoError(t, client.RetireVersion(ctx, current.Reference())) // the first step of DeleteVideoIf
 	_, _, err := client.RollBack(ctx, retained.Reference(), video.Precondition{}, time.Hour)
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	require.ErrorIs(t, err, kv.ErrNotFound)
 }
 
 func TestOnlyOneOfConcurrentRollbacksReplaces(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -53,7 +53,7 @@ func NewFiles(identity *credentials.Credentials, memberIndex, shardIndex int, da
 	shardName := fmt.Sprintf("shard-%03d", shardIndex)
 	files := &Files{Directory: filepath.Join(dataDirectory, shardName), clusterID: xxh3.HashString(identity.ClusterID + "/" + shardName)}
 	for _, member := range identity.Members {
-		addresses, err := catalog.GetShardAddresses(member.Address, shardIndex)
+		addresses, err := kv.GetShardAddresses(member.Address, shardIndex)
 		if err != nil {
 			return nil, err
 		}

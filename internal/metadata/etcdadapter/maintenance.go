@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -32,7 +32,7 @@ func (s *Server) CompactIfLeader(ctx context.Context, revision int64) error {
 }
 
 func (s *Server) isInTakedownReserve() bool {
-	return catalog.IsInTakedownReserve(s.etcd.Backend().SizeInUse(), s.etcd.Cfg.QuotaBackendBytes)
+	return kv.IsInTakedownReserve(s.etcd.Backend().SizeInUse(), s.etcd.Cfg.QuotaBackendBytes)
 }
 
 // ClearQuotaAlarm lets writes resume once this replica, which had exceeded the quota, has been

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 func TestNearlyFullShardRefusesUploadsButNotDeletes(t *testing.T) {
@@ -19,7 +20,7 @@ func TestNearlyFullShardRefusesUploadsButNotDeletes(t *testing.T) {
 	config, ctx := newTestConfig(t), t.Context()
 	config.quotaBytes, config.Addresses.Client = 16<<20, listener.Addr().String()
 	server := startConfiguredServer(t, config)
-	store, err := catalog.Connect(catalog.Endpoints{Shards: [][]string{{config.Addresses.Client}}, TLS: config.Node.Credentials.NewTLSConfig()})
+	store, err := catalog.Connect(kv.Endpoints{Shards: [][]string{{config.Addresses.Client}}, TLS: config.Node.Credentials.NewTLSConfig()})
 	require.NoError(t, err)
 	defer store.Close()
 	require.NoError(t, catalogtest.Commit(ctx, store, catalogtest.NewRecord("pilot", 1)))

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // postingList holds increasing revisions in about 2 bytes each, without pointers. An entry is the
@@ -71,7 +71,7 @@ func (i *nodeIndex) addRevisions(ctx context.Context, database databaseSnapshot)
 		if err := stored.parse(value); err != nil {
 			return err
 		}
-		if catalog.IsRecordKey(stored.key) {
+		if schema.IsRecordKey(stored.key) {
 			entry.Key, entry.Value = stored.key, stored.value
 			if err := i.addRecord(stored, &entry, database.compacted); err != nil {
 				return err
@@ -94,7 +94,7 @@ func (i *nodeIndex) addRecord(stored storedRevision, entry *mvccpb.KeyValue, com
 		return nil
 	}
 	i.recordCount++
-	return catalog.VisitRecordNodes(entry, func(id video.NodeID) {
+	return schema.VisitRecordNodes(entry, func(id video.NodeID) {
 		list := i.lists[id]
 		if list == nil {
 			list = &postingList{}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -35,8 +36,8 @@ type rangeStreamer struct {
 
 func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 	ctx := stream.Context()
-	pageSize := metadata.ValueFromIncomingContext(ctx, catalog.PageSizeHeader)
-	isUnordered := len(metadata.ValueFromIncomingContext(ctx, catalog.UnorderedHeader)) > 0
+	pageSize := metadata.ValueFromIncomingContext(ctx, kv.PageSizeHeader)
+	isUnordered := len(metadata.ValueFromIncomingContext(ctx, kv.UnorderedHeader)) > 0
 	if info.FullMethod != pb.KV_RangeStream_FullMethodName || (len(pageSize) == 0 && !isUnordered) {
 		return next(service, stream)
 	}
@@ -55,7 +56,7 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 	}
 	limit, err := strconv.Atoi(pageSize[0])
 	if err != nil || limit < 1 || limit > catalog.MaxListLimit {
-		return fmt.Errorf("%s is %q, expected 1 to %d", catalog.PageSizeHeader, pageSize[0], catalog.MaxListLimit)
+		return fmt.Errorf("%s is %q, expected 1 to %d", kv.PageSizeHeader, pageSize[0], catalog.MaxListLimit)
 	}
 	request.Limit = int64(limit)
 	const withTotalCount = false

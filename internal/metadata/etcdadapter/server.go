@@ -34,7 +34,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -52,7 +52,7 @@ type Config struct {
 	Node            *node.Node
 	Files           *Files
 	ShardIndex      int
-	Addresses       catalog.ShardAddresses // to listen on
+	Addresses       kv.ShardAddresses // to listen on
 	ElectionTimeout time.Duration
 	LogLevel        slog.Level
 	RefusesClients  func() bool
@@ -125,7 +125,7 @@ func StartServer(c Config) (*Server, error) {
 }
 
 func (c *Config) checkShardCount(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if err := catalog.CheckShardCountHeader(ctx, c.Node.Credentials.ShardCount); err != nil {
+	if err := kv.CheckShardCountHeader(ctx, c.Node.Credentials.ShardCount); err != nil {
 		return nil, err
 	}
 	return handle(ctx, request)
@@ -147,7 +147,7 @@ func (s *Server) refuseClientCall(ctx context.Context, request any, _ *grpc.Unar
 	if err := s.getRefusal(); err != nil {
 		return nil, err
 	}
-	if err := catalog.RefuseNewUpload(ctx, request); err != nil && s.isInTakedownReserve() {
+	if err := kv.RefuseNewUpload(ctx, request); err != nil && s.isInTakedownReserve() {
 		return nil, err
 	}
 	response, err := handle(ctx, request)

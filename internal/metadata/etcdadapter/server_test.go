@@ -17,7 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -36,7 +36,7 @@ func newTestConfig(t *testing.T) Config {
 	require.NoError(t, err)
 	require.NoError(t, files.Install(nil, 0))
 	return Config{
-		Node: process, Files: files, Addresses: catalog.ShardAddresses{Client: anyPort, Peer: anyPort},
+		Node: process, Files: files, Addresses: kv.ShardAddresses{Client: anyPort, Peer: anyPort},
 		ElectionTimeout: 100 * time.Millisecond, RefusesClients: func() bool { return false },
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -46,7 +46,7 @@ func (r *replica) requestEtcdHash(ctx context.Context, memberIndex int, revision
 	ctx, cancel := context.WithTimeout(ctx, etcdHashTimeout)
 	defer cancel()
 	identity := r.member.node.Credentials
-	addresses, err := catalog.GetShardAddresses(identity.Members[memberIndex].Address, r.shardIndex)
+	addresses, err := kv.GetShardAddresses(identity.Members[memberIndex].Address, r.shardIndex)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -80,7 +80,7 @@ func (r *replica) closeForcedShard(ctx context.Context, server *etcdadapter.Serv
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryCallTimeout)
 	defer cancel()
-	if catalog.CloseShard(ctx, server.NewLocalClient(), request.Incarnation) != nil { // It fails until there is a leader.
+	if registry.CloseShard(ctx, server.NewLocalClient(), request.Incarnation) != nil { // It fails until there is a leader.
 		return
 	}
 	r.forcedRecoveryMutex.Lock()

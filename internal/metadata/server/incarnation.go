@@ -16,6 +16,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -49,9 +51,9 @@ func readIncarnation(path string) (uint64, error) {
 // other members count as empty.
 func (r *replica) saveIncarnation(server *etcdadapter.Server) error {
 	var fence cluster.Fence
-	entry, err := server.ReadLocalKey(catalog.FenceKey)
+	entry, err := server.ReadLocalKey(schema.FenceKey)
 	if entry != nil {
-		fence, err = catalog.DecodeFence(entry)
+		fence, err = schema.DecodeFence(entry)
 	}
 	if err != nil || (fence.Incarnation == r.getStatus().Incarnation && !r.isIncarnationInvalid) {
 		return err
@@ -82,7 +84,7 @@ func WaitForIncarnation(ctx context.Context, identity *credentials.Credentials) 
 	defer cancel()
 	fence, err := store.GetFence(ctx)
 	for shardIndex := 0; err == nil && shardIndex < identity.ShardCount; {
-		holders := slices.DeleteFunc(catalog.GetMemberStatuses(ctx, client, identity.Identity), func(status catalog.MemberStatus) bool {
+		holders := slices.DeleteFunc(kv.GetMemberStatuses(ctx, client, identity.Identity), func(status kv.MemberStatus) bool {
 			return status.Err != nil || status.Shards[shardIndex].Incarnation < fence.Incarnation
 		})
 		if len(holders) > len(identity.Members)/2 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -32,7 +33,7 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 	client := control.NewHTTPClient(identity.NewTLSConfig())
 	defer client.CloseIdleConnections()
 	for startedAt := time.Now(); ; {
-		statuses := catalog.GetMemberStatuses(ctx, client, identity.Identity)
+		statuses := kv.GetMemberStatuses(ctx, client, identity.Identity)
 		isServing, err := checkRecoverable(statuses, identity.ShardCount)
 		if err != nil {
 			return err
@@ -69,7 +70,7 @@ func listMemberAddresses(members []credentials.Member) (addresses []string) {
 	return addresses
 }
 
-func checkMemberAddresses(statuses []catalog.MemberStatus, expected []string) (err error) {
+func checkMemberAddresses(statuses []kv.MemberStatus, expected []string) (err error) {
 	for _, status := range statuses {
 		if actual := status.MemberAddresses; len(actual) > 0 && !slices.Equal(actual, expected) {
 			err = errors.Join(err, fmt.Errorf("%s uses the member addresses %v, expected %v: restart %[1]s with this identity.json, and repeat the command", status.Name, actual, expected))
@@ -78,7 +79,7 @@ func checkMemberAddresses(statuses []catalog.MemberStatus, expected []string) (e
 	return err
 }
 
-func findNewestIncarnation(statuses []catalog.MemberStatus) (newest uint64) {
+func findNewestIncarnation(statuses []kv.MemberStatus) (newest uint64) {
 	for _, status := range statuses {
 		for _, shard := range status.Shards {
 			newest = max(newest, shard.Incarnation)
@@ -89,7 +90,7 @@ func findNewestIncarnation(statuses []catalog.MemberStatus) (newest uint64) {
 
 // checkRecoverable returns an error unless a majority is reachable and has data for every shard.
 // isServing is true once all reachable members serve.
-func checkRecoverable(statuses []catalog.MemberStatus, shardCount int) (isServing bool, err error) {
+func checkRecoverable(statuses []kv.MemberStatus, shardCount int) (isServing bool, err error) {
 	var failures []error
 	hasData := make([]bool, shardCount)
 	isServing = true

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -182,7 +182,7 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 func (r *replica) collectReports(ctx context.Context) []report {
 	identity := r.member.node.Credentials
 	reports := make([]report, len(identity.Members))
-	for index, status := range catalog.GetMemberStatuses(ctx, r.member.node.Client, identity.Identity) {
+	for index, status := range kv.GetMemberStatuses(ctx, r.member.node.Client, identity.Identity) {
 		reports[index].name = identity.Members[index].Name
 		if status.Err == nil {
 			reports[index].isReachable, reports[index].ShardStatus = true, status.Shards[r.shardIndex]

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -15,7 +15,7 @@ const checkInterval = 200 * time.Millisecond
 // serve runs and maintains etcd until ctx ends, or returns an *etcdadapter.DamageError.
 func (r *replica) serve(ctx context.Context) error {
 	config := &r.member.config
-	addresses, err := catalog.GetShardAddresses(config.Listen, r.shardIndex)
+	addresses, err := kv.GetShardAddresses(config.Listen, r.shardIndex)
 	if err != nil {
 		return err
 	}

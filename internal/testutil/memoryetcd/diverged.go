@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // ConnectDiverged returns a client of 3 members of shard 0. Scans have all keys. The other reads of the first
@@ -32,7 +33,7 @@ func (s *Store) ConnectDiverged(prefix string, lackingCount *atomic.Int32) *cata
 		}
 		return err
 	}
-	client, err := catalog.Connect(catalog.Endpoints{Shards: [][]string{{"a/0", "b/0", "c/0"}}, DialOptions: append(s.getDialOptions(), grpc.WithUnaryInterceptor(serveCall))})
+	client, err := catalog.Connect(kv.Endpoints{Shards: [][]string{{"a/0", "b/0", "c/0"}}, DialOptions: append(s.getDialOptions(), grpc.WithUnaryInterceptor(serveCall))})
 	require.NoError(s.t, err)
 	s.t.Cleanup(client.Close)
 	return client

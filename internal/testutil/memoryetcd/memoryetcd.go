@@ -31,6 +31,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 )
 
 var logger = zap.NewNop()
@@ -64,7 +66,7 @@ func Start(t testing.TB, shardCount int) *Store {
 
 // Connect returns a client that is closed at the end of the test.
 func (s *Store) Connect() *catalog.Catalog {
-	endpoints := catalog.Endpoints{DialOptions: s.getDialOptions()}
+	endpoints := kv.Endpoints{DialOptions: s.getDialOptions()}
 	for shardIndex := range s.GetHistory() {
 		endpoints.Shards = append(endpoints.Shards, []string{strconv.Itoa(shardIndex)})
 	}
@@ -83,7 +85,7 @@ func (s *Store) CloseShards() {
 	for shardIndex := range s.GetHistory() {
 		connection, err := grpc.NewClient(fmt.Sprint("passthrough:///", shardIndex), s.getDialOptions()...)
 		require.NoError(s.t, err)
-		require.NoError(s.t, catalog.CloseShard(s.t.Context(), clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil), math.MaxUint64))
+		require.NoError(s.t, registry.CloseShard(s.t.Context(), clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil), math.MaxUint64))
 		require.NoError(s.t, connection.Close())
 	}
 }

@@ -8,14 +8,14 @@ import (
 	"google.golang.org/grpc"
 	grpccredentials "google.golang.org/grpc/credentials"
 
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // PutRawValue writes value to keys of shard 0, without the catalog's encoding.
 func PutRawValue(t testing.TB, cluster *credentials.Credentials, value string, keys ...string) {
 	t.Helper()
-	endpoints, err := catalog.ListEndpoints(cluster)
+	endpoints, err := kv.ListEndpoints(cluster)
 	require.NoError(t, err)
 	connection, err := grpc.NewClient(endpoints.Shards[0][0], grpc.WithNoProxy(), grpc.WithTransportCredentials(grpccredentials.NewTLS(endpoints.TLS)))
 	require.NoError(t, err)

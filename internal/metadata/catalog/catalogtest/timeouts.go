@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -16,7 +17,7 @@ import (
 // consecutive node IDs needs it, because a repeated registration allocates another ID.
 func OpenWithoutWriteTimeout(t testing.TB, cluster *credentials.Credentials) *catalog.Catalog {
 	t.Helper()
-	endpoints, err := catalog.ListEndpoints(cluster)
+	endpoints, err := kv.ListEndpoints(cluster)
 	require.NoError(t, err)
 	endpoints.DialOptions = append(endpoints.DialOptions, grpc.WithChainUnaryInterceptor(invokeWithoutDeadline))
 	client, err := catalog.Connect(endpoints)

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sovira/vodstore/internal/metadata/kv"
+)
+
+// shard adds the state that this process keeps about the videos of a kv.Shard.
+type shard struct {
+	*kv.Shard
+	catalog            *Catalog
+	shardCountRevision atomic.Int64 // of ShardCountKey, once a read has found it
+	// rebuiltSuspension is the last suspension during which the catalog was found complete.
+	rebuiltSuspension atomic.Value
+	publications      singleflight.Group // by readers
+	reservation       incarnationReservation
+}
+
+// change is a kv.Change of videos.
+type change struct {
+	conditions []clientv3.Cmp
+	operations []clientv3.Op
+	// markers describe a change of a video. They are stored as a pending write, which requires runConfirmed.
+	markers MarkerBatch
+	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
+	wasRejected bool
+}
+
+// update is kv.Shard.Update for a change. A write whose result or repetition is observable uses Catalog.updateOnce.
+func (s *shard) update(ctx context.Context, prepare func(context.Context) (*change, error)) error {
+	return s.Update(ctx, s.encodeChanges(prepare))
+}
+
+// encodeChanges adds the pending write, and the condition on the history of runConfirmed, to each change of prepare.
+func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) func(context.Context) (*kv.Change, error) {
+	return func(ctx context.Context) (*kv.Change, error) {
+		next, err := prepare(ctx)
+		if err != nil || next == nil {
+			return nil, err
+		}
+		encoded, expected := &kv.Change{Conditions: slices.Clip(next.conditions), Operations: slices.Clip(next.operations)}, getHistory(ctx)
+		if expected != nil {
+			encoded.Conditions = append(encoded.Conditions, expected.isUnchanged())
+			if attempt := GetAttempt(ctx); attempt != nil { // A hide may have effects before its receipt.
+				attempt.mayHaveCommitted.Store(true)
+			}
+		}
+		if len(next.markers.Markers) > 0 && s.catalog.markerWriter != nil {
+			encoded.Operations = append(encoded.Operations, putPendingWrite(next.markers))
+		}
+		encoded.OnOutcome = func(ctx context.Context, outcome kv.Outcome) error {
+			if next.wasRejected = outcome == kv.OutcomeRejected; next.wasRejected && expected != nil {
+				return s.checkHistory(ctx, expected)
+			} else if outcome == kv.OutcomeApplied && expected != nil && len(next.markers.Markers) > 0 {
+				expected.hasPendingWrite.Store(true)
+			}
+			return nil
+		}
+		return encoded, nil
+	}
+}
