@@ -4,20 +4,21 @@ import (
 	"context"
 	"time"
 
+	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // listRegisteredNodes returns nil until the registry is loaded.
 func (g *gateway) listRegisteredNodes(context.Context) []cluster.Node {
 	if loaded := g.registry.Load(); loaded != nil {
-		return loaded.nodes
+		return loaded.Nodes
 	}
 	return nil
 }
 
 // waitForClock delays a write, which may store deadlines, until this gateway knows the cluster's time.
 func (g *gateway) waitForClock(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, registryWaitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, membership.WaitTimeout)
 	defer cancel()
 	return g.clock.WaitUntilSynchronized(ctx)
 }

@@ -1,4 +1,4 @@
-// Package gateway is the stateless process that serves the HTTP API and playback.
+// Package gateway wires the stateless process that serves the HTTP API and playback.
 package gateway
 
 import (
@@ -11,18 +11,23 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/gateway/adminapi"
 	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/httpio"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/restapi"
+	"github.com/sovira/vodstore/internal/gateway/secrets"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
@@ -85,30 +90,27 @@ type gateway struct {
 	clock     *clustertime.Clock
 	pauses    pause.Clock
 	reader    *fetch.Reader
-	uploader  *ingest.Uploader
 	versions  *versions.Table
 	metrics   *metrics
 	playback  *playback.Server
 	forwarder *forwarding.Forwarder
+	videos    *service.Service
+	rest      *restapi.Server
+	responder *httpio.Responder
 	badCopies badCopyQueue
-	refusals  uploadRefusals
 
-	secrets        atomic.Pointer[secrets]
-	registry       atomic.Pointer[nodeSnapshot]
+	secrets        *secrets.Store
+	registry       *membership.Table
 	plan           atomic.Pointer[model.Plan]
-	registryLoaded chan struct{} // closed when registry is first set
 	nodesConnected chan struct{} // closed when the first dials to the storage nodes have ended
 
 	nodeWatcher *registry.NodeWatcher
 	planTime    atomic.Pointer[time.Time] // of the arrival of plan
-	fence       controllerFence
+	fence       membership.Fence
 
-	uploadSlots *semaphore.Weighted
-	trackEdits  videoLocks
-	markers     *markers.Writer
+	markers *markers.Writer
 
 	wasCatalogComplete atomic.Bool
-	downloads          *download.Pool
 	spillQuota         spool.Quota // bounds what slow clients hold in the spool
 }
 
@@ -133,7 +135,7 @@ func Run(ctx context.Context, config Config) error {
 	g := newGateway(config, process, store)
 	defer g.reader.Close()
 	g.spillQuota.MaxBytes = max(min(spoolBytes/4, maxSpillBytes), divideMemory(&config).sending.SlowMemoryBytes)
-	if err := g.loadSecrets(); err != nil {
+	if err := g.secrets.Initialize(); err != nil {
 		return err
 	}
 	listener, err := nonblock.Listen(config.HTTPListen)
@@ -182,7 +184,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.reloadSecrets(ctx)
+		g.secrets.Run(ctx)
 		return nil
 	})
 	return group.Wait()
@@ -202,10 +204,10 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		config:         config,
 		node:           process,
 		catalog:        store,
-		pauses:         pause.Clock{MaxTickGap: minRequestPause},
-		registryLoaded: make(chan struct{}),
+		pauses:         pause.Clock{MaxTickGap: restapi.MinRequestPause},
+		registry:       membership.NewTable(),
+		secrets:        &secrets.Store{Credentials: process.Credentials, Logger: process.Logger, TLSCertificate: config.TLSCertificate, TLSKey: config.TLSKey},
 		nodesConnected: make(chan struct{}),
-		uploadSlots:    semaphore.NewWeighted(maxUploadCount),
 	}
 	g.reader = fetch.NewReader(fetch.Config{
 		Credentials:   process.Credentials,
@@ -221,8 +223,8 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = versions.NewTable(store, g.reader, limits.versions, registerer)
 	g.markers = markers.Attach(store, process.Client)
-	g.downloads = download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
-	g.uploader = &ingest.Uploader{
+	downloads := download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
+	uploader := &ingest.Uploader{
 		Memory:            ingest.NewMemory(limits.uploads),
 		Catalog:           store,
 		Client:            process.Client,
@@ -234,12 +236,20 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	g.forwarder = forwarding.New(forwarding.Config{Name: process.Name, Client: process.Client, Cache: cache, Sender: sender, Metrics: registerer})
 	g.playback = playback.NewServer(playback.Config{
 		PlaybackPathLifetime: config.PlaybackPathLifetime, StreamLifetime: config.StreamLifetime, Policy: config.Policy,
-		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: g.downloads, Metrics: registerer, MPDMemoryBytes: limits.mpds,
+		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: downloads, Metrics: registerer, MPDMemoryBytes: limits.mpds,
 		Sender: sender, Forwarder: g.forwarder,
-		GetSigningKeys: func() signing.Keys { return g.secrets.Load().signingKeys },
+		GetSigningKeys: func() signing.Keys { return g.secrets.Load().SigningKeys },
 	})
-	g.metrics = newMetrics(registerer)
-	g.refusals.counts = newUploadRefusalCounter(registerer)
+	g.metrics, g.responder = newMetrics(registerer), httpio.NewResponder(g.registry, process.Logger, registerer)
+	g.videos = service.New(service.Config{
+		Catalog: store, Nodes: g.registry, Reader: g.reader, Versions: g.versions, Playback: g.playback, Uploader: uploader, Downloads: downloads,
+		SpoolDir: config.SpoolDir, MaxUploadBytes: config.MaxUploadBytes, Logger: process.Logger, Metrics: registerer,
+	})
+	g.rest = &restapi.Server{
+		Node: process, Catalog: store, Videos: g.videos, Secrets: g.secrets, Responder: g.responder, Pauses: &g.pauses, BodyMemoryBytes: limits.bodies,
+		Admin:          &adminapi.Server{Node: process, Catalog: store, Nodes: g.registry, Fence: &g.fence, Reader: g.reader, Videos: g.videos},
+		AddRebuildGate: g.addRebuildGate, WaitForClock: g.waitForClock, ReadClock: g.readClock,
+	}
 	return g
 }
 
@@ -247,7 +257,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 func (g *gateway) register(ctx context.Context) error {
 	self, fence, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
 	if err == nil {
-		g.fence.initialize(fence)
+		g.fence.Initialize(fence)
 		go g.catalog.KeepRegistration(ctx, self, fence, g.node.Logger)
 	} else if ctx.Err() != nil {
 		return nil

@@ -12,7 +12,7 @@ import (
 
 func TestControllerOfAnotherCatalogIsRefused(t *testing.T) {
 	g := &gateway{catalog: catalogtest.Start(t, 1)}
-	g.fence.initialize(cluster.Fence{})
+	g.fence.Initialize(cluster.Fence{})
 	notifyGateway := func(incarnation uint64) error {
 		_, err := g.handleNotification(t.Context(), &control.GatewayPoll{Fence: cluster.Fence{Incarnation: incarnation, Epoch: 1}})
 		return err

@@ -1,15 +1,10 @@
 package gateway
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
-
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
 func parseGatewayFlags(t *testing.T, arguments ...string) error {
@@ -28,9 +23,4 @@ func TestInvalidPurgeURLIsNotPrinted(t *testing.T) {
 		require.ErrorContains(t, err, "--purge-url")
 		require.NotContains(t, err.Error(), "secret")
 	}
-}
-
-func TestPremiereAfterTheYear9999IsRefused(t *testing.T) {
-	request := httptest.NewRequest(http.MethodPut, "/", strings.NewReader(`{"starts_at": "9999-12-31T23:59:59-05:00", "expected_viewers": 1}`))
-	require.ErrorContains(t, new(gateway).putPremiere(httptest.NewRecorder(), request, "film", video.Precondition{}), "year 10000")
 }

@@ -11,7 +11,7 @@ const maxConnectTime = 30 * time.Second
 // connectNodes makes the gateway ready once it has connected to the storage nodes, and until ctx ends.
 func (g *gateway) connectNodes(ctx context.Context) {
 	select {
-	case <-g.registryLoaded:
+	case <-g.registry.Loaded():
 	case <-ctx.Done():
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -32,7 +33,7 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		playback:       &playback.Server{},
 		forwarder:      forwarding.New(forwarding.Config{Client: &http.Client{Transport: &http.Transport{}}}),
 		markers:        &markers.Writer{},
-		registryLoaded: make(chan struct{}),
+		registry:       membership.NewTable(),
 		nodesConnected: make(chan struct{}),
 	}
 	defer g.reader.Close()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/adminapi"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -17,20 +18,18 @@ import (
 
 const (
 	rebuildPollInterval = 250 * time.Millisecond
-	// rebuildCheckTimeout is below the time after which a proxy takes the gateway for down.
-	rebuildCheckTimeout = time.Second
 )
 
 // checkCatalog also refuses a catalog without storage nodes. With too few of them the gateway is
 // ready for the operator's requests, and the catalog itself refuses those for videos.
 func (g *gateway) checkCatalog(ctx context.Context) error {
-	if err := g.waitForRegistry(ctx); err != nil {
+	if err := g.registry.WaitUntilLoaded(ctx); err != nil {
 		return err
 	}
 	switch err := g.catalog.CheckComplete(ctx); {
 	case errors.Is(err, catalog.ErrCatalogReplaced), errors.Is(err, catalog.ErrShardLost):
 		return err
-	case len(g.registry.Load().storageNames) == 0:
+	case len(g.registry.Load().StorageNames) == 0:
 		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")
 	case errors.Is(err, registry.ErrTooFewNodes):
 		return nil
@@ -56,14 +55,14 @@ func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 		path := request.URL.Path
 		isEarly := !g.wasCatalogComplete.Load() && (playback.IsAuthorization(path) || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos"))
 		if isEarly || strings.HasPrefix(path, tus.BasePath) {
-			ctx, cancel := context.WithTimeout(request.Context(), rebuildCheckTimeout)
+			ctx, cancel := context.WithTimeout(request.Context(), adminapi.RebuildCheckTimeout)
 			err := g.checkCatalog(ctx)
 			cancel()
 			isRebuilding := errors.Is(err, registry.ErrRebuilding)
 			isTakedown := request.Method == http.MethodDelete || request.Method == http.MethodPost && strings.HasSuffix(path, "/hidden-files")
 			if isRebuilding && !isTakedown || isEarly && !isRebuilding && err != nil {
 				writer.Header().Set("Access-Control-Allow-Origin", "*")
-				g.writeError(writer, request, err)
+				g.responder.WriteError(writer, request, err)
 				return
 			}
 		}

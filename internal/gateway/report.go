@@ -24,8 +24,8 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 		return nil, err
 	}
 	var report control.GatewayReport
-	report.HasSecretsError = g.secrets.Load().hasReloadError
-	report.UploadRefusal = g.refusals.getRecentReason()
+	report.HasSecretsError = g.secrets.Load().HasReloadError
+	report.UploadRefusal = g.videos.GetRecentRefusal()
 	report.ReachableNodes = g.describeReachableNodes(poll.UnreachableNodes)
 	g.playback.FillReport(&report)
 	g.metrics.demandEntries.Add(float64(len(report.Demand.Videos)))
@@ -46,12 +46,12 @@ func (g *gateway) describeReachableNodes(ids []video.NodeID) map[video.NodeID]co
 }
 
 func (g *gateway) handleNotification(ctx context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
-	if poll.Fence.Incarnation > g.fence.getNewest().Incarnation {
+	if poll.Fence.Incarnation > g.fence.GetNewest().Incarnation {
 		if err := g.catalog.ConfirmIncarnation(ctx, poll.Fence.Incarnation); err != nil {
 			return nil, err
 		}
 	}
-	return &control.Empty{}, g.fence.runIfCurrent(poll.Fence, func() { g.applyNotification(poll) })
+	return &control.Empty{}, g.fence.RunIfCurrent(poll.Fence, func() { g.applyNotification(poll) })
 }
 
 func (g *gateway) applyNotification(poll *control.GatewayPoll) {

@@ -66,7 +66,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 func TestOpenAPIDescribesEveryRoute(t *testing.T) {
 	t.Parallel()
 	specification := loadSpecification(t)
-	routes := regexp.MustCompile(`"([A-Z]+) (/[^"]+)"`).FindAllStringSubmatch(string(readFile(t, getSourcePath("internal/gateway/routes.go"))), -1)
+	routes := regexp.MustCompile(`"([A-Z]+) (/[^"]+)"`).FindAllStringSubmatch(string(readFile(t, getSourcePath("internal/gateway/restapi/routes.go"))), -1)
 	require.NotEmpty(t, routes)
 	for _, route := range routes {
 		item := specification.Paths.Value(route[2])

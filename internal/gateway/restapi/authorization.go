@@ -1,0 +1,125 @@
+package restapi
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/secrets"
+	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+// patternsByScope lists the route patterns that each scope allows. An entry without a method allows
+// every method of that route. A route that is not listed needs a token with full access.
+var patternsByScope = map[credentials.Scope][]string{
+	credentials.ScopeLinks: {"GET /v1/videos/{id}", "/v1/videos/{id}/link"},
+	credentials.ScopeUpload: {
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id", "/v1/origins",
+		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
+		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
+	},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "/v1/videos/{id}/source"},
+	credentials.ScopeDelete: {
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "DELETE /v1/videos/{id}",
+		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions",
+	},
+	credentials.ScopeOperate: {
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
+		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
+		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
+		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/view-counts",
+	},
+}
+
+// principal decides what the holder of an API token may do.
+type principal secrets.TokenHolder
+
+func (p principal) isAllowed(pattern string) bool {
+	_, route, _ := strings.Cut(pattern, " ")
+	return p.HasFullAccess || slices.ContainsFunc(p.Scopes, func(scope credentials.Scope) bool {
+		return slices.Contains(patternsByScope[scope], pattern) || slices.Contains(patternsByScope[scope], route)
+	})
+}
+
+// redactRecord removes what the scopes of p do not grant. A token that can edit a track gets a playback path anyway.
+func (p principal) redactRecord(record *api.Video) *api.Video {
+	if !p.isAllowed("GET /v1/videos") {
+		record.Warnings = nil // They name hidden files.
+	}
+	if !slices.ContainsFunc([]string{"GET /v1/videos/{id}/link", "GET /v1/videos/{id}/source", "PUT /v1/videos/{id}"}, p.isAllowed) {
+		record.PlaybackPath, record.DASHPath, record.PlaybackExpiresAt = "", "", time.Time{}
+	}
+	return record
+}
+
+// getCaller returns the principal of an authorized request.
+func (s *Server) getCaller(request *http.Request) principal {
+	caller, _ := s.findPrincipal(request.Header.Get("Authorization")) // A revoked token has no scopes.
+	return caller
+}
+
+func (s *Server) findPrincipal(authorization string) (caller principal, found bool) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	holder, found := s.Secrets.Load().FindHolder(strings.TrimSpace(token))
+	return principal(holder), found && strings.EqualFold(scheme, "Bearer")
+}
+
+// checkRevocation is for a request that authorizeAPI has already allowed.
+func (s *Server) checkRevocation(authorization, pattern string) error {
+	if caller, found := s.findPrincipal(authorization); !found || !caller.isAllowed(pattern) {
+		return api.NewProblem(http.StatusForbidden, "the API token has been revoked")
+	}
+	return nil
+}
+
+// revocableBody drops the bytes that arrive after a revocation, so a client cannot keep a write open beyond it.
+type revocableBody struct {
+	io.ReadCloser
+	checkToken func() error
+}
+
+func (b *revocableBody) Read(destination []byte) (int, error) {
+	count, err := b.ReadCloser.Read(destination)
+	if err := b.checkToken(); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
+// authorizeAPI serves the routes of mux that the request's token allows, and audits each write.
+func (s *Server) authorizeAPI(mux *http.ServeMux) http.Handler {
+	next := s.AddRebuildGate(describeRoutingErrors(mux))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
+		authorization := request.Header.Get("Authorization")
+		caller, found := s.findPrincipal(authorization)
+		if !found {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
+			return
+		}
+		isWrite := isWriteMethod(request.Method)
+		if isWrite {
+			audited := &auditedWriter{ResponseWriter: writer, logger: s.Node.Logger, tokenName: caller.Name, videoID: s.findVideoID(request), request: request}
+			defer audited.logOnce(0) // The handler aborted without a response.
+			writer = audited
+		}
+		_, pattern := mux.Handler(request)
+		if pattern != "" && !caller.isAllowed(pattern) {
+			api.NewProblem(http.StatusForbidden, "token %q has the scopes %v, which do not allow %s", caller.Name, caller.Scopes, pattern).Write(writer)
+			return
+		}
+		if isWrite && !s.WaitForClock(request.Context()) {
+			s.Responder.WriteError(writer, request, api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached too few metadata members and other nodes to check its clock"))
+			return
+		}
+		if isWrite && request.ContentLength != 0 {
+			request.Body = &revocableBody{ReadCloser: request.Body, checkToken: func() error { return s.checkRevocation(authorization, pattern) }}
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

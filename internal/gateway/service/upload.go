@@ -1,0 +1,90 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/playback"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+)
+
+// CheckPrecondition spares a client the transfer of an upload whose commit would be refused.
+func (s *Service) CheckPrecondition(ctx context.Context, id string, precondition video.Precondition) *api.Problem {
+	if precondition == (video.Precondition{}) {
+		return nil
+	}
+	placement, err := s.Catalog.GetVideo(ctx, id)
+	if err == nil {
+		err = precondition.Check(&placement.Record)
+	} else if errors.Is(err, kv.ErrNotFound) {
+		err = precondition.Check(nil)
+	}
+	if err != nil {
+		return ToProblem(err)
+	}
+	return nil
+}
+
+const (
+	maxUploadCount = 512
+)
+
+// AcquireUploadSlot must precede the receipt of a source.
+func (s *Service) AcquireUploadSlot() (release func(), _ error) {
+	if !s.uploadSlots.TryAcquire(1) {
+		return nil, api.NewProblem(http.StatusServiceUnavailable, "this gateway is at its limit of %d concurrent uploads", maxUploadCount)
+	}
+	return func() { s.uploadSlots.Release(1) }, nil
+}
+
+// NewTooLargeProblem is the refusal of a source above MaxUploadBytes.
+func (s *Service) NewTooLargeProblem() error {
+	return api.NewProblem(http.StatusRequestEntityTooLarge, "the upload exceeds the size limit of %d bytes (--max-upload-bytes)", s.MaxUploadBytes)
+}
+
+// Ingest stores a spooled source. Its errors are problems.
+func (s *Service) Ingest(ctx context.Context, upload ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
+	return s.ingestAsset(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) { return openAsset(source, size, upload) })
+}
+
+func (s *Service) ingestAsset(ctx context.Context, upload ingest.Request, source io.ReaderAt, size int64, open func(io.ReaderAt) (*media.Asset, error)) (*api.Video, error) {
+	if err := s.Nodes.WaitUntilLoaded(ctx); err != nil {
+		return nil, err
+	}
+	result, err := s.Uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
+		asset, err := open(source)
+		if err == nil {
+			err = asset.CompleteTemplate()
+		}
+		return asset, err
+	})
+	s.refusals.recordResult(ctx, size, err)
+	if err != nil {
+		return nil, ToProblem(err)
+	}
+	s.uploadCount.Inc()
+	s.uploadedBytes.Add(float64(size))
+	description := s.DescribeVideo(&video.Placement{Record: result.Record})
+	description.Replaced = DescribeVersion(result.Replaced)
+	playback.AddManifestFields(description, result.Manifest)
+	if result.Manifest.Package != nil {
+		s.updateFileWarnings(ctx, description)
+	}
+	return description, nil
+}
+
+func openAsset(source io.ReaderAt, size int64, upload ingest.Request) (*media.Asset, error) {
+	switch {
+	case upload.EntryPath != "" && upload.SegmentBytes > 0:
+		return nil, api.NewProblem(http.StatusBadRequest, "entry selects a playlist of a package, so it cannot be combined with segment_bytes")
+	case upload.SegmentBytes > 0:
+		return media.OpenSynthetic(source, size, int64(upload.SegmentBytes))
+	}
+	return media.OpenWithEntry(source, size, upload.EntryPath)
+}
