@@ -39,4 +39,15 @@ Of 41 joins of recordings that were cut at random packets, 12 played before and 
 
 That check also found two undamaged files that lost pictures: concatenated segments of a variable frame rate, cut within GOPs, whose irregular step at a restarted counter was taken for a loss, and a stream with a duplicate packet, which the standard allows.
 A restarted counter now needs a jump of the timestamps to count, a duplicate is skipped, and no picture is dropped without a warning. A counter that wraps early still cost 14 of 600 pictures and distorted 163, so three or more gaps that all end at one value now get no repair (`TestCounterThatWrapsEarlyRemovesNoPicture`).
-One or two wrong counters, or a few random ones, cannot be told from losses without decoding. They violate the standard, and get the repair and its warning.
+
+## Wrong counters
+
+An isolated wrong counter was first thought to be indistinguishable from a loss, and cost the rest of its GOP, which v0.7.0 had served. The following packets tell:
+
+| Evidence | Conclusion | A loss imitates it if |
+| --- | --- | --- |
+| After at most 3 wrong counters, the sequence resumes | Nothing is missing, unless the counters are merely exchanged | Two losses within 3 packets add up to a multiple of 16 |
+| The video's PES packet declares a length, and has it | The counter has jumped | It spans pictures, and leaves exactly that length |
+
+A lasting jump within a picture without a declared length, which is ffmpeg's default, has the same headers as a loss. Only a decoder could tell, so it gets the repair and its warning.
+Tests: `TestIsolatedWrongCountersRemoveNoPicture`, `TestDeclaredLengthTellsACounterJumpFromALoss`, `TestPicturesWithExchangedPacketsAreNotServed`.

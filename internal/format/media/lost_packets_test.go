@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"testing"
@@ -131,4 +132,40 @@ func TestCounterThatWrapsEarlyRemovesNoPicture(t *testing.T) {
 	require.Equal(t, manifest.FormatMPEGTS, storePackets(t, packets).Format)
 	remuxed := storePackets(t, [][]byte{buildStreamWithParameterSetsOnce(slices.Concat(packets...))})
 	require.Len(t, remuxed.demuxRendition(t, 0).Samples, 24)
+}
+
+func TestIsolatedWrongCountersRemoveNoPicture(t *testing.T) {
+	for _, indexes := range [][]int{{15}, {16}, {17}, {16, 17}, {16, 17, 18}, {4, 23, 42, 61}} {
+		for shift := byte(1); shift < 16; shift++ {
+			packets := listPicturePackets()
+			for _, index := range indexes {
+				packets[index][3] = packets[index][3]&0xf0 | (packets[index][3]+shift)&15
+			}
+			stored := storePackets(t, packets)
+			require.Equal(t, manifest.FormatMPEGTS, stored.Format, "indexes %v, shift %d", indexes, shift)
+			require.Empty(t, stored.Warnings, "indexes %v, shift %d", indexes, shift)
+			remuxed := storePackets(t, [][]byte{buildStreamWithParameterSetsOnce(slices.Concat(packets...))})
+			require.Len(t, remuxed.demuxRendition(t, 0).Samples, 24, "indexes %v, shift %d", indexes, shift)
+		}
+	}
+}
+
+func TestPicturesWithExchangedPacketsAreNotServed(t *testing.T) {
+	packets := listPicturePackets()
+	packets[16], packets[17] = packets[17], packets[16]
+	require.Len(t, storePackets(t, packets).demuxRendition(t, 0).Samples, 21)
+}
+
+func TestDeclaredLengthTellsACounterJumpFromALoss(t *testing.T) {
+	for _, index := range []int{16, 17} {
+		packets := listPicturePackets()
+		for first := 0; first < len(packets); first += 3 {
+			binary.BigEndian.PutUint16(packets[first][4+4:], 184-6+184+1)
+		}
+		require.Len(t, storePackets(t, slices.Delete(slices.Clone(packets), index, index+1)).demuxRendition(t, 0).Samples, 21)
+		for _, packet := range packets[index:] {
+			packet[3] = packet[3]&0xf0 | (packet[3]+5)&15
+		}
+		require.Equal(t, manifest.FormatMPEGTS, storePackets(t, packets).Format, "index %d", index)
+	}
 }

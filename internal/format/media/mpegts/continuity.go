@@ -25,6 +25,10 @@ type continuityState struct {
 	// truncationCount is the number of gaps within frames, and truncationCounters has a bit for each counter after one.
 	truncationCount    int
 	truncationCounters uint16
+	// wrongCount is the number of the next packets whose counters are known to be wrong.
+	wrongCount, searchCount int
+	// remainingBytes is what the current PES packet lacks of its declared length.
+	remainingBytes int
 }
 
 // hasWrongCounters reports whether several gaps all end at the same counter, as when a multiplexer resets or wraps it
@@ -51,7 +55,7 @@ type counterGap struct {
 // A loss of a multiple of 16 packets leaves none.
 func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 	const transportErrorFlag, payloadFlag, discontinuityFlag = 0x80, 0x10, 0x80
-	state, counter := &current.continuity, p.data[3]&15
+	state, counter := &current.continuity, p.getCounter()
 	switch {
 	case p.data[1]&transportErrorFlag != 0: // The next packet shows the gap.
 	case p.getAdaptationFlags()&discontinuityFlag != 0:
@@ -60,15 +64,24 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 		state.hasCounter = state.hasCounter && counter == state.counter
 	default:
 		step := (counter - state.counter) & 15
-		if step == 0 && state.isCounting && len(state.duplicateOffsets) < maxDuplicateCount && s.repeatsPacket(p, state.offset) {
+		if step == 0 && state.isCounting && state.wrongCount == 0 && len(state.duplicateOffsets) < maxDuplicateCount && s.repeatsPacket(p, state.offset) {
 			state.duplicateOffsets = append(state.duplicateOffsets, p.offset)
 			return counterGap{isDuplicate: true}
+		}
+		if step != 1 && state.isCounting && state.hasCounter && state.wrongCount == 0 {
+			state.wrongCount = s.countWrongCounters(state, p)
+		}
+		if state.wrongCount > 0 {
+			state.wrongCount, counter, step = state.wrongCount-1, (state.counter+1)&15, 1
 		}
 		gap := counterGap{
 			// Some multiplexers do not count at all.
 			exists:    state.hasCounter && current.packetCount > 0 && (step > 1 || step == 0 && state.isCounting && !p.startsUnit),
 			isRestart: counter == 0, isAfterEnd: state.hasStuffing, isJoin: p.startsUnit && s.associationOffset > state.offset,
 		}
+		// The length proves nothing for audio, whose PES packets may all have the same.
+		gap.exists = gap.exists && (current != s.video || !s.completesDeclaredLength(state, p))
+		state.countPayload(p)
 		state.offset, state.counter, state.hasCounter, state.isCounting, state.hasStuffing = p.offset, counter, true, step == 1, p.hasStuffing()
 		return gap
 	}
@@ -78,7 +91,7 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 // repeatsPacket reports whether p has the payload of the packet at offset, as ISO 13818-1 allows once.
 func (s *scanner) repeatsPacket(p *packet, offset int64) bool {
 	previous := make([]byte, PacketBytes)
-	return track.ReadFull(s.reader.source, previous, offset) == nil && bytes.HasSuffix(previous, p.payload)
+	return track.ReadFull(s.reader.source, previous, offset) == nil && bytes.HasSuffix(previous, p.payload) && previous[3]>>4 == p.data[3]>>4 && previous[4] == p.data[4]
 }
 
 // handleCounterGap decides which frames a gap before the current packet has damaged. It precedes the use of the payload.
