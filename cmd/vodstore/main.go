@@ -14,6 +14,10 @@ import (
 	"github.com/willabides/kongplete"
 
 	"github.com/sovira/vodstore/internal/cli"
+	"github.com/sovira/vodstore/internal/cli/admin"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/importer"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 // commandLine lists the commands. Their Run methods may take a context.Context.
@@ -22,8 +26,8 @@ type commandLine struct {
 
 	Cluster clusterCommands `embed:""`
 
-	Upload    cli.UploadCommand    `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
-	Import    cli.ImportCommand    `cmd:"" group:"Videos" help:"Store the videos and packages of an S3 bucket."`
+	Upload    upload.Command       `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
+	Import    importer.Command     `cmd:"" group:"Videos" help:"Store the videos and packages of an S3 bucket."`
 	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
 	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
 	Search    cli.SearchCommand    `cmd:"" group:"Videos" help:"Find the videos whose IDs contain some words."`
@@ -38,11 +42,11 @@ type commandLine struct {
 	Premiere  cli.PremiereCommand  `cmd:"" group:"Videos" help:"Announce or cancel a peak of demand for a video."`
 	Premieres cli.PremieresCommand `cmd:"" group:"Videos" help:"List the announced peaks of demand."`
 
-	Status     cli.StatusCommand     `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
-	AtRisk     cli.AtRiskCommand     `cmd:"" group:"Operations" help:"List the videos that lack fragments or depend on one zone."`
+	Status     admin.StatusCommand   `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
+	AtRisk     admin.AtRiskCommand   `cmd:"" group:"Operations" help:"List the videos that lack fragments or depend on one zone."`
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
 	ViewCounts cli.ViewCountsCommand `cmd:"" group:"Operations" help:"Load view counts from another system, which decide what gets read replicas."`
-	Node       cli.NodeCommand       `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
+	Node       admin.NodeCommand     `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
 	Completion cli.CompletionCommand `cmd:"" group:"Operations" help:"Print the shell completion script."`
 
 	Server serverCommands `embed:""`
@@ -70,7 +74,7 @@ func main() {
 	parsed, err := parser.Parse(arguments)
 	parser.FatalIfErrorf(err)
 	if err := parsed.Run(); err != nil {
-		parser.Fatalf("%s", cli.EscapeControls(err.Error()))
+		parser.Fatalf("%s", command.EscapeControls(err.Error()))
 	}
 }
 

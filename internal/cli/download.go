@@ -11,14 +11,16 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 // DownloadCommand is `vodstore download`.
 type DownloadCommand struct {
-	ID         string `arg:"" help:"Video ID."`
-	Output     string `arg:"" optional:"" help:"File or directory to write, or - for standard output. Default: the ID."`
-	Force      bool   `help:"Replace an existing file."`
-	Connection `embed:""`
+	ID                 string `arg:"" help:"Video ID."`
+	Output             string `arg:"" optional:"" help:"File or directory to write, or - for standard output. Default: the ID."`
+	Force              bool   `help:"Replace an existing file."`
+	command.Connection `embed:""`
 }
 
 // Run downloads the uploaded bytes and verifies their SHA-256.
@@ -36,8 +38,8 @@ func (c *DownloadCommand) Run(ctx context.Context, connection *client.Client) er
 	if err := c.download(ctx, connection, record, path); err != nil || path == "-" || isStandardOutput(path) {
 		return err
 	}
-	return c.printResult(transferResult{Video: record, ID: record.ID, Path: path}, func(output table) {
-		output.addRow(fmt.Sprintf("downloaded %s to %s: %s, SHA-256 verified", record.ID, path, formatBytes(record.Size)))
+	return c.PrintResult(upload.Result{Video: record, ID: record.ID, Path: path}, func(output command.Table) {
+		output.AddRow(fmt.Sprintf("downloaded %s to %s: %s, SHA-256 verified", record.ID, path, command.FormatBytes(record.Size)))
 	})
 }
 
@@ -50,9 +52,9 @@ func isStandardOutput(path string) bool {
 }
 
 func (c *DownloadCommand) download(ctx context.Context, connection *client.Client, record *api.Video, path string) error {
-	display := startProgress(ctx, !c.JSON)
-	defer display.stop()
-	updateBar, removeBar := display.addBar(record.ID, record.Size)
+	display := command.StartProgress(ctx, !c.JSON)
+	defer display.Stop()
+	updateBar, removeBar := display.AddBar(record.ID, record.Size)
 	defer removeBar()
 	options := client.DownloadOptions{OnProgress: updateBar}
 	info, err := os.Stat(path)

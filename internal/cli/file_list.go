@@ -8,13 +8,14 @@ import (
 	"unicode"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/cli/csvfile"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // formatPathCell quotes a path that readFileList would otherwise misread.
 func formatPathCell(filePath string) string {
-	if filePath = EscapeControls(filePath); strings.HasPrefix(filePath, `"`) {
+	if filePath = command.EscapeControls(filePath); strings.HasPrefix(filePath, `"`) {
 		return `"` + strings.ReplaceAll(filePath, `"`, `""`) + `"`
 	}
 	return filePath

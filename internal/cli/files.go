@@ -12,6 +12,8 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/upload"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -33,10 +35,10 @@ func (c *FilesCommand) Help() string {
 }
 
 type packageSelection struct {
-	IDs        []string `arg:"" optional:"" name:"id" help:"Video IDs."`
-	Prefix     string   `help:"Select the videos whose IDs start with this."`
-	Parallel   uint8    `default:"16" help:"Number of concurrent videos."`
-	Connection `embed:""`
+	IDs                []string `arg:"" optional:"" name:"id" help:"Video IDs."`
+	Prefix             string   `help:"Select the videos whose IDs start with this."`
+	Parallel           uint8    `default:"16" help:"Number of concurrent videos."`
+	command.Connection `embed:""`
 }
 
 // printFiles prints the files that handle returns for each selected video, and continues after a
@@ -50,7 +52,7 @@ func (s *packageSelection) printFiles(ctx context.Context, connection *client.Cl
 	if err != nil {
 		return err
 	}
-	return printSummary(os.Stderr, failureCount, fmt.Sprintf("%d files %s; %d videos examined, %d failed", fileCount, description, videoCount, failureCount))
+	return command.PrintSummary(os.Stderr, failureCount, fmt.Sprintf("%d files %s; %d videos examined, %d failed", fileCount, description, videoCount, failureCount))
 }
 
 func (s *packageSelection) printPackage(files *api.PublicFiles) error {
@@ -109,7 +111,7 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 			return nil, err
 		}
 		if c.Change.From == nil {
-			patterns = resolveLiteralPatterns(patterns, files.Unreferenced)
+			patterns = upload.ResolveLiteralPatterns(patterns, files.Unreferenced)
 		}
 		selection, err := selectFiles(files.Unreferenced, patterns)
 		if err != nil {
@@ -176,63 +178,13 @@ func selectFiles(files []api.UnreferencedFile, patterns []string) ([]api.Unrefer
 	return selection, nil
 }
 
-// mayHaveHides reports whether a file that is neither public nor denied may have been hidden, rather than never selected.
-func mayHaveHides(files *api.PublicFiles) bool {
-	return !files.HidesAreListed && (files.Revision != api.InitialRevision || files.MayBeInherited)
-}
-
-// checkEarlierHides returns a reason not to replace video id, if patterns could publish a file whose hide is not on its deny list.
-func checkEarlierHides(ctx context.Context, connection *client.Client, id string, patterns []string) (reason string, _ error) {
-	selected, err := video.ParsePublicFiles(addLiteralPatterns(patterns))
-	if err != nil || len(patterns) == 0 {
-		return "", err
-	}
-	files, err := connection.GetPublicFiles(ctx, id)
-	if err != nil || !mayHaveHides(files) {
-		return "", err
-	}
-	for _, file := range files.Unreferenced {
-		if !file.Public && !file.Denied && selected.Contains(file.Path) {
-			return fmt.Sprintf("--public selects %q, which may have been hidden in video %q before the upgrade; run 'vodstore files hide' or 'vodstore files publish' for it", file.Path, id), nil
-		}
-	}
-	return "", nil
-}
-
-// publishAfterSkip adds the patterns of a skipped upload to stored, unless that could undo a hide.
-func publishAfterSkip(ctx context.Context, connection *client.Client, stored *api.Video, patterns []string) error {
-	files, err := connection.GetPublicFiles(ctx, stored.ID)
-	if err != nil {
-		return err
-	}
-	patterns = resolveLiteralPatterns(patterns, files.Unreferenced)
-	selected, err := video.ParsePublicFiles(patterns)
-	if err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Denied && selected.Contains(file.Path) }); index >= 0 {
-		fmt.Fprintf(os.Stderr, "%s: --public selects %q, which stays hidden until 'vodstore files publish'\n", stored.ID, files.Unreferenced[index].Path)
-	}
-	index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool {
-		return !file.Public && !file.Denied && selected.Contains(file.Path)
-	})
-	if index < 0 {
-		return nil
-	} else if mayHaveHides(files) {
-		fmt.Fprintf(os.Stderr, "%s: --public was not applied, because %q may have been hidden after the upload; use 'vodstore files publish'\n", stored.ID, files.Unreferenced[index].Path)
-		return nil
-	}
-	update := api.PublicFilesUpdate{Patterns: patterns, Additive: true, KeepHidden: files.HidesAreListed, IfRevision: files.Revision}
-	return connection.UpdatePublicFiles(ctx, stored.ID, update, client.Precondition{IfVersion: stored.Version})
-}
-
 func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error)) error {
 	getPatterns, err := c.parseSelection()
 	if err != nil {
 		return err
 	}
 	if c.From != nil && len(c.Selection.IDs) == 0 {
-		return printSummary(os.Stderr, 0, "0 files "+description+": the list is empty")
+		return command.PrintSummary(os.Stderr, 0, "0 files "+description+": the list is empty")
 	}
 	return c.Selection.printFiles(ctx, connection, description, func(ctx context.Context, id string) (*api.PublicFiles, error) {
 		return change(ctx, id, getPatterns(id))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 type filesHideCommand struct {
@@ -20,7 +21,7 @@ type filesHideCommand struct {
 func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) error {
 	var matchedPatterns sync.Map
 	err := c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
-		listForms := func(pattern string) []string { return addLiteralPatterns([]string{pattern}) }
+		listForms := func(pattern string) []string { return upload.AddLiteralPatterns([]string{pattern}) }
 		if c.Change.From != nil {
 			listForms = func(pattern string) []string { return []string{pattern} }
 		}

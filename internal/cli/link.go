@@ -7,16 +7,17 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
 )
 
 // LinkCommand is `vodstore link`.
 type LinkCommand struct {
-	ID         string        `arg:"" help:"Video ID."`
-	DASH       bool          `name:"dash" xor:"type" help:"Link to the MPD instead of the HLS playlist."`
-	MP4        bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
-	File       *string       `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
-	Lifetime   time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
-	Connection `embed:""`
+	ID                 string        `arg:"" help:"Video ID."`
+	DASH               bool          `name:"dash" xor:"type" help:"Link to the MPD instead of the HLS playlist."`
+	MP4                bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
+	File               *string       `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
+	Lifetime           time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
+	command.Connection `embed:""`
 }
 
 // Run prints a signed URL.
@@ -37,5 +38,5 @@ func (c *LinkCommand) Run(ctx context.Context, connection *client.Client) error 
 	if err != nil {
 		return err
 	}
-	return c.printResult(link, func(output table) { output.addRow(connection.Gateway() + link.Path) })
+	return c.PrintResult(link, func(output command.Table) { output.AddRow(connection.Gateway() + link.Path) })
 }

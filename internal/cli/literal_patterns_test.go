@@ -17,25 +17,21 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/cli/upload"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-func writeDirectory(t *testing.T, contentByPath map[string]string) string {
-	directory := t.TempDir()
-	for name, content := range contentByPath {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
-	}
-	return directory
-}
-
 func TestPatternSelectsBracketedName(t *testing.T) {
 	paths := []string{"caf\u00e9 [x].jpg", "cuts [2027]/a.jpg", `old\b.jpg`, "still1.jpg", "still2.jpg", "still[1].jpg"}
-	listing, contentByPath := api.PublicFiles{Revision: api.InitialRevision}, map[string]string{}
+	listing, directory := api.PublicFiles{Revision: api.InitialRevision}, t.TempDir()
 	for _, filePath := range paths {
-		listing.Unreferenced, contentByPath[filePath] = append(listing.Unreferenced, api.UnreferencedFile{Path: filePath}), "x"
+		listing.Unreferenced = append(listing.Unreferenced, api.UnreferencedFile{Path: filePath})
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, filePath)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, filePath), []byte("x"), 0o600))
 	}
-	job := uploadJob{id: "film", path: writeDirectory(t, contentByPath)}
+	job := upload.NewJob(&discovery.Title{ID: "film"}, directory, nil)
 	requestedPatterns := make(chan []string, 10)
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
@@ -67,8 +63,8 @@ func TestPatternSelectsBracketedName(t *testing.T) {
 		require.NoError(t, err)
 		return listSelected(selected)
 	}
-	display := startProgress(t.Context(), false)
-	defer display.stop()
+	display := command.StartProgress(t.Context(), false)
+	defer display.Stop()
 	for pattern, expected := range map[string]struct{ published, hidden []string }{
 		"caf\u00e9 [x].jpg": {paths[:1], paths[:1]},
 		"cuts [2027]":       {paths[1:2], paths[1:2]},
@@ -82,10 +78,10 @@ func TestPatternSelectsBracketedName(t *testing.T) {
 		change := fileChange{Patterns: patterns, Selection: packageSelection{IDs: []string{"film"}}}
 		assert.Equal(t, expected.hidden, listRequested((&filesHideCommand{change}).Run(t.Context(), connection)), "hide %s", pattern)
 		assert.Equal(t, expected.published, listRequested((&filesPublishCommand{change}).Run(t.Context(), connection)), "publish %s", pattern)
-		assert.Equal(t, expected.published, listRequested(publishAfterSkip(t.Context(), connection, &api.Video{ID: "film"}, patterns)), "skipped upload %s", pattern)
-		input, err := job.openSource()
+		assert.Equal(t, expected.published, listRequested(upload.PublishAfterSkip(t.Context(), connection, &api.Video{ID: "film"}, patterns)), "skipped upload %s", pattern)
+		input, err := job.OpenSource()
 		require.NoError(t, err)
-		_, err = (&UploadCommand{Public: patterns, ResumableBytes: 1 << 20}).sendSource(t.Context(), connection, display, job, input, client.Precondition{})
+		_, err = (&upload.Command{Public: patterns, ResumableBytes: 1 << 20}).SendSource(t.Context(), connection, display, job, input, client.Precondition{})
 		assert.Equal(t, expected.published, listRequested(err), "upload %s", pattern)
 	}
 }

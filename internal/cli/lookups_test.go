@@ -17,6 +17,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 // connectWithoutRetries returns a client whose only gateway is handler.
@@ -48,7 +49,7 @@ func TestDeleteReportsAnUnknownIDAfterAFailedLookup(t *testing.T) {
 func TestUploadIsNotSkippedUnlessTheStoredVideoIsConfirmed(t *testing.T) {
 	content, path := []byte("content"), filepath.Join(t.TempDir(), "pilot.mp4")
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	err := (&UploadCommand{IDOrPath: path}).Run(t.Context(), connectWithoutRetries(t, func(writer http.ResponseWriter, request *http.Request) {
+	err := (&upload.Command{IDOrPath: path}).Run(t.Context(), connectWithoutRetries(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodGet {
 			api.NewProblem(http.StatusServiceUnavailable, "too few markers").Write(writer)
 			return

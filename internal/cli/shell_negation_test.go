@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/cli/importer"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 func TestCommandsRefuseShellNegation(t *testing.T) {
@@ -11,9 +14,9 @@ func TestCommandsRefuseShellNegation(t *testing.T) {
 	_, filesErr := (&fileChange{Patterns: patterns, All: true}).parseSelection()
 	for name, err := range map[string]error{
 		"files":            filesErr,
-		"upload":           (&UploadCommand{Public: patterns, Parallel: 1}).Validate(),
-		"import --public":  (&planFlags{Public: patterns}).Validate(),
-		"import --exclude": (&planFlags{Exclude: patterns}).Validate(),
+		"upload":           (&upload.Command{Public: patterns, Parallel: 1}).Validate(),
+		"import --public":  (&importer.PlanFlags{Public: patterns}).Validate(),
+		"import --exclude": (&importer.PlanFlags{Exclude: patterns}).Validate(),
 	} {
 		assert.ErrorContains(t, err, "write [^", name)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 // TracksCommand is `vodstore tracks`.
@@ -31,18 +33,18 @@ func (c *TracksCommand) Help() string {
 }
 
 type trackTarget struct {
-	ID         string `arg:"" help:"Video ID."`
-	Connection `embed:""`
+	ID                 string `arg:"" help:"Video ID."`
+	command.Connection `embed:""`
 }
 
 func (t *trackTarget) printEdit(action string, record *api.Video, err error) error {
 	if err != nil {
 		return err
 	}
-	return t.printResult(record, func(output table) {
-		output.addRow(action + "; " + record.ID + " is now version " + record.Version)
+	return t.PrintResult(record, func(output command.Table) {
+		output.AddRow(action + "; " + record.ID + " is now version " + record.Version)
 		for _, warning := range record.Warnings {
-			output.addRow("warning: " + warning)
+			output.AddRow("warning: " + warning)
 		}
 	})
 }
@@ -56,17 +58,17 @@ func (c *tracksListCommand) Run(ctx context.Context, connection *client.Client) 
 	if err != nil {
 		return err
 	}
-	return c.Target.printResult(list, func(output table) {
-		output.addRow("NAME", "BYTES")
+	return c.Target.PrintResult(list, func(output command.Table) {
+		output.AddRow("NAME", "BYTES")
 		for _, file := range list.Tracks {
-			output.addRow(file.Name, strconv.FormatInt(file.Size, 10))
+			output.AddRow(file.Name, strconv.FormatInt(file.Size, 10))
 		}
 		for index, r := range list.Renditions {
 			if index == 0 {
-				output.addRow()
-				output.addRow("TYPE", "LABEL", "LANGUAGE", "DEFAULT", "FORCED", "ROLES")
+				output.AddRow()
+				output.AddRow("TYPE", "LABEL", "LANGUAGE", "DEFAULT", "FORCED", "ROLES")
 			}
-			output.addRow(r.Type, r.Label, r.Language, r.Default, r.Forced, strings.Join(r.Roles, ","))
+			output.AddRow(r.Type, r.Label, r.Language, r.Default, r.Forced, strings.Join(r.Roles, ","))
 		}
 	})
 }
@@ -101,16 +103,16 @@ type tracksAddCommand struct {
 }
 
 func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) error {
-	file, err := openSource(c.Path)
+	file, err := upload.OpenSource(c.Path)
 	if err != nil {
 		return err
 	}
-	defer file.close() //nolint:errcheck // The file is only read.
+	defer file.Close() //nolint:errcheck // The file is only read.
 	name := cmp.Or(c.Name, filepath.Base(c.Path))
-	options := client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace, OnProgress: file.recordProgress}
-	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.size, options)
+	options := client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace, OnProgress: file.RecordProgress}
+	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.Size, options)
 	if err == nil {
-		file.warnIfChanged(os.Stderr, c.Target.ID)
+		file.WarnIfChanged(os.Stderr, c.Target.ID)
 	}
 	action := "added "
 	if err == nil && record.ReplacedTrack != nil {

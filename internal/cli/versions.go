@@ -4,16 +4,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 // VersionsCommand is `vodstore versions`.
 type VersionsCommand struct {
-	ID         string `arg:"" optional:"" help:"Video ID. Default: the videos whose retained versions hold the most space."`
-	Connection `embed:""`
+	ID                 string `arg:"" optional:"" help:"Video ID. Default: the videos whose retained versions hold the most space."`
+	command.Connection `embed:""`
 }
 
 // Run lists the versions of one video, or the retained space of all.
@@ -25,16 +26,16 @@ func (c *VersionsCommand) Run(ctx context.Context, connection *client.Client) er
 	if err != nil {
 		return err
 	}
-	return c.printResult(list, func(output table) {
-		output.addRow("VERSION", "SIZE", "DURATION", "UPLOADED", "SPACE", "STATE")
+	return c.PrintResult(list, func(output command.Table) {
+		output.AddRow("VERSION", "SIZE", "DURATION", "UPLOADED", "SPACE", "STATE")
 		for _, version := range list.Versions {
 			state := "current"
 			if !version.Current {
-				state = "retained until " + formatTime(version.ExpiresAt)
+				state = "retained until " + command.FormatTime(version.ExpiresAt)
 			}
-			output.addRow(version.Version, formatBytes(version.Size), formatSeconds(version.DurationSeconds), formatTime(version.CreatedAt), formatBytes(version.StoredBytes), state)
+			output.AddRow(version.Version, command.FormatBytes(version.Size), command.FormatSeconds(version.DurationSeconds), command.FormatTime(version.CreatedAt), command.FormatBytes(version.StoredBytes), state)
 		}
-		output.addRow(formatRetainedSpace(list.RetainedSpace))
+		output.AddRow(formatRetainedSpace(list.RetainedSpace))
 	})
 }
 
@@ -43,33 +44,24 @@ func (c *VersionsCommand) printRetention(ctx context.Context, connection *client
 	if err != nil {
 		return err
 	}
-	return c.printResult(report, func(output table) {
-		output.addRow("ID", "RETAINED", "SPACE")
+	return c.PrintResult(report, func(output command.Table) {
+		output.AddRow("ID", "RETAINED", "SPACE")
 		for _, entry := range report.Videos {
-			output.addRow(entry.VideoID, entry.RetainedCount, formatBytes(entry.RetainedBytes))
+			output.AddRow(entry.VideoID, entry.RetainedCount, command.FormatBytes(entry.RetainedBytes))
 		}
-		output.addRow(formatRetainedSpace(report.RetainedSpace))
+		output.AddRow(formatRetainedSpace(report.RetainedSpace))
 	})
 }
 
-func formatTime(value time.Time) string { return value.Local().Format(time.DateTime) }
-
 func formatRetainedSpace(space api.RetainedSpace) string {
-	return fmt.Sprintf("%d retained, holding %s", space.RetainedCount, formatBytes(space.RetainedBytes))
-}
-
-// describeReplacement tells what a write has replaced, and how to undo it.
-func describeReplacement(record *api.Video) string {
-	replaced := record.Replaced
-	return fmt.Sprintf("replaced %s: it was %s, %s; undo until %s with: vodstore rollback %s %s",
-		record.ID, formatBytes(replaced.Size), formatSeconds(replaced.DurationSeconds), formatTime(replaced.ExpiresAt), record.ID, replaced.Version)
+	return fmt.Sprintf("%d retained, holding %s", space.RetainedCount, command.FormatBytes(space.RetainedBytes))
 }
 
 // RollbackCommand is `vodstore rollback`.
 type RollbackCommand struct {
-	ID         string `arg:"" help:"Video ID."`
-	Version    string `arg:"" optional:"" type:"nonempty" help:"A retained version. Default: the most recently replaced one."`
-	Connection `embed:""`
+	ID                 string `arg:"" help:"Video ID."`
+	Version            string `arg:"" optional:"" type:"nonempty" help:"A retained version. Default: the most recently replaced one."`
+	command.Connection `embed:""`
 }
 
 // Run makes a retained version current.
@@ -95,10 +87,10 @@ func (c *RollbackCommand) Run(ctx context.Context, connection *client.Client) er
 	if err != nil {
 		return err
 	}
-	return c.printResult(record, func(output table) {
-		output.addRow(fmt.Sprintf("%s is at version %s: %s, %s", c.ID, record.Version, formatBytes(record.Size), formatSeconds(record.DurationSeconds)))
+	return c.PrintResult(record, func(output command.Table) {
+		output.AddRow(fmt.Sprintf("%s is at version %s: %s, %s", c.ID, record.Version, command.FormatBytes(record.Size), command.FormatSeconds(record.DurationSeconds)))
 		if record.Replaced != nil {
-			output.addRow(describeReplacement(record))
+			output.AddRow(upload.DescribeReplacement(record))
 		}
 	})
 }
@@ -107,8 +99,8 @@ func (c *RollbackCommand) Run(ctx context.Context, connection *client.Client) er
 type PurgeCommand struct {
 	ID string `arg:"" help:"Video ID."`
 	// A list, so that an empty shell variable is an invalid version and not a request to purge all.
-	Versions   []string `arg:"" optional:"" name:"version" help:"Retained versions. Default: all of them."`
-	Connection `embed:""`
+	Versions           []string `arg:"" optional:"" name:"version" help:"Retained versions. Default: all of them."`
+	command.Connection `embed:""`
 }
 
 // Run removes retained versions.
@@ -117,8 +109,8 @@ func (c *PurgeCommand) Run(ctx context.Context, connection *client.Client) error
 	if err != nil {
 		return err
 	}
-	return c.printResult(purge, func(output table) {
-		output.addRow(fmt.Sprintf("%s: %d purged, freeing %s", c.ID, purge.PurgedCount, formatBytes(purge.FreedBytes)))
+	return c.PrintResult(purge, func(output command.Table) {
+		output.AddRow(fmt.Sprintf("%s: %d purged, freeing %s", c.ID, purge.PurgedCount, command.FormatBytes(purge.FreedBytes)))
 	})
 }
 

@@ -15,14 +15,16 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
 // ListCommand is `vodstore list`.
 type ListCommand struct {
-	Prefix     string `arg:"" optional:"" help:"List only the IDs that start with this."`
-	After      string `placeholder:"ID" help:"Start after this ID."`
-	Limit      uint   `default:"1000" help:"Maximum number of videos; 0 lists all."`
-	Connection `embed:""`
+	Prefix             string `arg:"" optional:"" help:"List only the IDs that start with this."`
+	After              string `placeholder:"ID" help:"Start after this ID."`
+	Limit              uint   `default:"1000" help:"Maximum number of videos; 0 lists all."`
+	command.Connection `embed:""`
 }
 
 // Run lists videos in ID order.
@@ -38,20 +40,20 @@ func (c *ListCommand) Run(ctx context.Context, connection *client.Client) error 
 		}
 		list.Videos = append(list.Videos, record)
 	}
-	return c.printResult(list, func(output table) { addVideoRows(output, list.Videos) })
+	return c.PrintResult(list, func(output command.Table) { addVideoRows(output, list.Videos) })
 }
 
-func addVideoRows(output table, videos []api.Video) {
-	output.addRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
+func addVideoRows(output command.Table, videos []api.Video) {
+	output.AddRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
 	for _, record := range videos {
-		output.addRow(record.ID, formatBytes(record.Size), formatSeconds(record.DurationSeconds), record.SegmentCount, formatTime(record.CreatedAt))
+		output.AddRow(record.ID, command.FormatBytes(record.Size), command.FormatSeconds(record.DurationSeconds), record.SegmentCount, command.FormatTime(record.CreatedAt))
 	}
 }
 
 // InfoCommand is `vodstore info`.
 type InfoCommand struct {
-	ID         string `arg:"" help:"Video ID."`
-	Connection `embed:""`
+	ID                 string `arg:"" help:"Video ID."`
+	command.Connection `embed:""`
 }
 
 // Run shows a video's record and, while a controller leads, its schedule.
@@ -64,68 +66,68 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 	defer cancel()
 	schedule, err := connection.GetSchedule(scheduleContext, c.ID)
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "warning: read probabilities are unavailable:", EscapeControls(err.Error()))
+		fmt.Fprintln(os.Stderr, "warning: read probabilities are unavailable:", command.EscapeControls(err.Error()))
 	}
 	var retained api.RetainedSpace
 	if versions, err := connection.ListVersions(ctx, c.ID); err == nil {
 		retained = versions.RetainedSpace
 	} else {
-		fmt.Fprintln(os.Stderr, "warning: retained versions are unavailable:", EscapeControls(err.Error()))
+		fmt.Fprintln(os.Stderr, "warning: retained versions are unavailable:", command.EscapeControls(err.Error()))
 	}
 	result := struct {
 		*api.Video
 		api.RetainedSpace
 		Schedule *api.Schedule `json:"schedule,omitempty"`
 	}{record, retained, schedule}
-	return c.printResult(result, func(output table) {
-		output.addRow("ID", record.ID)
+	return c.PrintResult(result, func(output command.Table) {
+		output.AddRow("ID", record.ID)
 		if record.SourceName != "" {
-			output.addRow("Original name", strconv.Quote(record.SourceName))
+			output.AddRow("Original name", strconv.Quote(record.SourceName))
 		}
-		output.addRow("Version", record.Version)
-		output.addRow("Uploaded", formatTime(record.CreatedAt))
-		output.addRow("Size", fmt.Sprintf("%s (%d bytes)", formatBytes(record.Size), record.Size))
-		output.addRow("SHA-256", record.SHA256)
-		output.addRow("Duration", fmt.Sprintf("%s in %d segments", formatSeconds(record.DurationSeconds), record.SegmentCount))
+		output.AddRow("Version", record.Version)
+		output.AddRow("Uploaded", command.FormatTime(record.CreatedAt))
+		output.AddRow("Size", fmt.Sprintf("%s (%d bytes)", command.FormatBytes(record.Size), record.Size))
+		output.AddRow("SHA-256", record.SHA256)
+		output.AddRow("Duration", fmt.Sprintf("%s in %d segments", command.FormatSeconds(record.DurationSeconds), record.SegmentCount))
 		if record.PlaybackPath != "" {
-			output.addRow("Playlist", connection.Gateway()+record.PlaybackPath)
-			output.addRow("Watch", formatWatchURL(connection, record))
+			output.AddRow("Playlist", connection.Gateway()+record.PlaybackPath)
+			output.AddRow("Watch", upload.FormatWatchURL(connection, record))
 		}
 		if retained.RetainedCount > 0 {
-			output.addRow("Earlier versions", formatRetainedSpace(retained))
+			output.AddRow("Earlier versions", formatRetainedSpace(retained))
 		}
 		for _, warning := range record.Warnings {
-			output.addRow("Warning", warning)
+			output.AddRow("Warning", warning)
 		}
 		if len(record.Replicas) > 0 {
-			output.addRow("Read replicas", formatBytes(record.ReplicaBytes)+" on "+strings.Join(record.Replicas, ", "))
+			output.AddRow("Read replicas", command.FormatBytes(record.ReplicaBytes)+" on "+strings.Join(record.Replicas, ", "))
 		}
 		if schedule != nil {
 			addSchedule(output, schedule)
 			return
 		}
 		for fragment, servers := range record.Fragments {
-			output.addRow(fmt.Sprint("Fragment ", fragment), strings.Join(servers, ", "))
+			output.AddRow(fmt.Sprint("Fragment ", fragment), strings.Join(servers, ", "))
 		}
 	})
 }
 
-func addSchedule(output table, schedule *api.Schedule) {
-	output.addRow("Demand", fmt.Sprintf("%.1f segment reads/s", schedule.ReadsPerSecond))
+func addSchedule(output command.Table, schedule *api.Schedule) {
+	output.AddRow("Demand", fmt.Sprintf("%.1f segment reads/s", schedule.ReadsPerSecond))
 	if bounds := schedule.Bounds; bounds != nil {
-		output.addRow("Startup bounds", fmt.Sprintf("mean %.3g s, p99 %.3g s, P(over %g s) %.3g", bounds.MeanStartupSeconds, bounds.P99StartupSeconds, bounds.DeadlineSeconds, bounds.LateStartProbability))
-		output.addRow("Stall bounds", fmt.Sprintf("mean %.3g s in a playback, P(any stall) %.3g", bounds.MeanStallSeconds, bounds.StallTailProbability))
+		output.AddRow("Startup bounds", fmt.Sprintf("mean %.3g s, p99 %.3g s, P(over %g s) %.3g", bounds.MeanStartupSeconds, bounds.P99StartupSeconds, bounds.DeadlineSeconds, bounds.LateStartProbability))
+		output.AddRow("Stall bounds", fmt.Sprintf("mean %.3g s in a playback, P(any stall) %.3g", bounds.MeanStallSeconds, bounds.StallTailProbability))
 	} else {
-		output.addRow("Stall bounds", "none: a server is overloaded or not measured yet")
+		output.AddRow("Stall bounds", "none: a server is overloaded or not measured yet")
 	}
-	output.addRow()
-	output.addRow("FRAGMENT", "SERVER", "COPY", "STATE", "PROBABILITY", "UTILIZATION")
+	output.AddRow()
+	output.AddRow("FRAGMENT", "SERVER", "COPY", "STATE", "PROBABILITY", "UTILIZATION")
 	for _, entry := range schedule.Copies {
 		state := api.NodeDown
 		if entry.Up {
 			state = api.NodeUp
 		}
-		output.addRow(entry.Fragment, entry.Node, formatCopyKind(entry.Extra), state, fmt.Sprintf("%.3f", entry.Probability), formatPercent(entry.Utilization))
+		output.AddRow(entry.Fragment, entry.Node, formatCopyKind(entry.Extra), state, fmt.Sprintf("%.3f", entry.Probability), command.FormatPercent(entry.Utilization))
 	}
 }
 
@@ -138,8 +140,8 @@ func formatCopyKind(isExtra bool) string {
 
 // DeleteCommand is `vodstore delete`.
 type DeleteCommand struct {
-	IDs        []string `arg:"" name:"id" help:"Video IDs."`
-	Connection `embed:""`
+	IDs                []string `arg:"" name:"id" help:"Video IDs."`
+	command.Connection `embed:""`
 }
 
 // Run deletes each video, continuing after one that cannot be deleted. It prints them in the given order.
@@ -155,7 +157,7 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) erro
 		group.Wait()
 		for index, id := range ids {
 			if results[index] == nil {
-				results[index] = c.printAction("id", id, "deleted")
+				results[index] = c.PrintAction("id", id, "deleted")
 			}
 		}
 		failures = append(failures, results...)
@@ -174,7 +176,7 @@ func deleteVideo(ctx context.Context, connection *client.Client, id string) erro
 		_, lookupErr = connection.GetVideo(ctx, id)
 	}
 	switch {
-	case wasDeleted(lookupErr):
+	case command.WasDeleted(lookupErr):
 		return cmp.Or(connection.DeleteVideo(ctx, id), lookupErr)
 	case client.HasStatus(lookupErr, http.StatusNotFound), errors.Is(lookupErr, client.ErrUnreachable):
 		return lookupErr
@@ -182,7 +184,7 @@ func deleteVideo(ctx context.Context, connection *client.Client, id string) erro
 	if err := connection.DeleteVideo(ctx, id); err != nil || lookupErr == nil {
 		return err
 	}
-	if err := lookUpWithTimeout(ctx, connection, id); client.HasStatus(err, http.StatusNotFound) && !wasDeleted(err) {
+	if err := lookUpWithTimeout(ctx, connection, id); client.HasStatus(err, http.StatusNotFound) && !command.WasDeleted(err) {
 		return err
 	}
 	return nil
@@ -194,10 +196,4 @@ func lookUpWithTimeout(ctx context.Context, connection *client.Client, id string
 	defer cancel()
 	_, err := connection.GetVideo(ctx, id)
 	return err
-}
-
-// wasDeleted reports whether a lookup has failed because of a delete.
-func wasDeleted(lookupErr error) bool {
-	problem, found := errors.AsType[*api.Problem](lookupErr)
-	return found && problem.Deleted
 }

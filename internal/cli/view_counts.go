@@ -8,16 +8,17 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
 )
 
 // ViewCountsCommand is `vodstore view-counts`.
 type ViewCountsCommand struct {
-	File          *os.File            `arg:"" help:"CSV file with a video ID and its views in each row, or - for standard input."`
-	Period        time.Duration       `default:"168h" help:"Time in which the views occurred."`
-	IDColumn      []string            `default:"id,video_id,video" placeholder:"NAME" help:"Names of the column of video IDs; the first that exists is used. Default: ${default}."`
-	ViewsColumn   []string            `default:"views,view_count,plays,starts,count" placeholder:"NAME" help:"Names of the column of views. Default: ${default}."`
-	BitrateShares map[float64]float64 `mapsep:"," placeholder:"MBPS=SHARE,..." help:"Watch time by bitrate in Mbit/s, such as 1.5=20,3=30,5=50."`
-	Connection    `embed:""`
+	File               *os.File            `arg:"" help:"CSV file with a video ID and its views in each row, or - for standard input."`
+	Period             time.Duration       `default:"168h" help:"Time in which the views occurred."`
+	IDColumn           []string            `default:"id,video_id,video" placeholder:"NAME" help:"Names of the column of video IDs; the first that exists is used. Default: ${default}."`
+	ViewsColumn        []string            `default:"views,view_count,plays,starts,count" placeholder:"NAME" help:"Names of the column of views. Default: ${default}."`
+	BitrateShares      map[float64]float64 `mapsep:"," placeholder:"MBPS=SHARE,..." help:"Watch time by bitrate in Mbit/s, such as 1.5=20,3=30,5=50."`
+	command.Connection `embed:""`
 }
 
 // Run reads the whole file before it sends anything.
@@ -35,7 +36,7 @@ func (c *ViewCountsCommand) Run(ctx context.Context, connection *client.Client) 
 		return err
 	}
 	total := sumViews(views)
-	return c.printResult(map[string]float64{"videos": float64(len(views)), "views": total}, func(output table) {
-		output.addRow(fmt.Sprintf("Loaded %.0f views of %d videos. `vodstore status` shows the progress of their read replicas.", total, len(views)))
+	return c.PrintResult(map[string]float64{"videos": float64(len(views)), "views": total}, func(output command.Table) {
+		output.AddRow(fmt.Sprintf("Loaded %.0f views of %d videos. `vodstore status` shows the progress of their read replicas.", total, len(views)))
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/cli/receipts"
+	"github.com/sovira/vodstore/internal/cli/importer/checkpoint"
 )
 
 // startInterceptingProxy returns the flags of a command that passes each request to intercept before the gateway gets it.
@@ -161,10 +161,10 @@ func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 			bucket.putEpisode("show", "ep2")
 			bucket.runImport(0, "2 uploaded")
 			if test.isOld {
-				list, err := receipts.Open(bucket.workDirectory, "").List(id)
+				list, err := checkpoint.Open(bucket.workDirectory, "").List(id)
 				require.NoError(t, err)
 				bucket.workDirectory = t.TempDir() // v0.6.0 wrote no index of members.
-				require.NoError(t, receipts.Open(bucket.workDirectory, list[0].ClusterID).Put(id, list[0]))
+				require.NoError(t, checkpoint.Open(bucket.workDirectory, list[0].ClusterID).Put(id, list[0]))
 				bucket.downgradeReceipt(id)
 			} else if test.isLost {
 				bucket.workDirectory = t.TempDir()

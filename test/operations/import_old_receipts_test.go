@@ -5,16 +5,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/cli/receipts"
+	"github.com/sovira/vodstore/internal/cli/importer/checkpoint"
 )
 
 // downgradeReceipt removes the fields that v0.6.0 did not write.
 func (f *importFixture) downgradeReceipt(id string) {
-	list, err := receipts.Open(f.workDirectory, "").List(id)
+	list, err := checkpoint.Open(f.workDirectory, "").List(id)
 	require.NoError(f.t, err)
 	require.Len(f.t, list, 1)
 	list[0].Endpoint, list[0].EntryURLs, list[0].MemberHashes = "", nil, nil
-	require.NoError(f.t, receipts.Open(f.workDirectory, list[0].ClusterID).Put(id, list[0]))
+	require.NoError(f.t, checkpoint.Open(f.workDirectory, list[0].ClusterID).Put(id, list[0]))
 }
 
 func (f *fixture) testOldReceiptAllowsNoReplacement(t *testing.T) {

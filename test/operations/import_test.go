@@ -18,7 +18,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/cli/receipts"
+	"github.com/sovira/vodstore/internal/cli/importer/checkpoint"
 	"github.com/sovira/vodstore/internal/format/media"
 )
 
@@ -180,7 +180,7 @@ func (f *fixture) testImportKeepsDeletesWithoutReceipts(t *testing.T) {
 		require.Contains(t, bucket.runImport(0, "1 omitted", flags...).stdout, "omitted\ts3://media/library/deleted.mp4\tlost-deleted\n")
 	}
 	bucket.requireClip("lost-never-stored", 1)
-	written, err := receipts.Open(bucket.workDirectory, "").List("lost-deleted")
+	written, err := checkpoint.Open(bucket.workDirectory, "").List("lost-deleted")
 	require.NoError(t, err)
 	require.Len(t, written, 1, "a receipt outlasts the cluster's record of the delete")
 	bucket.runImport(0, "1 uploaded", "--reimport")

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/cli/lookupcache"
+	"github.com/sovira/vodstore/internal/cli/importer/lookupcache"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 )

@@ -1,0 +1,143 @@
+// Package admin implements the operator's commands for nodes, status and credentials.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// NodeCommand is `vodstore node`.
+type NodeCommand struct {
+	List    nodeListCommand    `cmd:"" default:"withargs" help:"List the nodes with their load and fitted service models."`
+	Drain   nodeDrainCommand   `cmd:"" help:"Move every fragment off a storage node."`
+	Undrain nodeUndrainCommand `cmd:"" help:"Let a draining or drained node accept fragments again."`
+	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained storage node, or a stopped gateway or controller."`
+	Inject  nodeInjectCommand  `cmd:"" help:"Set a storage node's artificial service time, for experiments."`
+
+	Maintenance nodeMaintenanceCommand `cmd:"" help:"Keep the fragments of a storage node or a zone from being rebuilt while it is down."`
+}
+
+type nodeListCommand struct {
+	command.Connection `embed:""`
+}
+
+func (c *nodeListCommand) Run(ctx context.Context, connection *client.Client) error {
+	nodes, err := connection.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	return c.PrintResult(api.NodeList{Nodes: nodes}, func(output command.Table) {
+		output.AddRow("NAME", "ROLE", "STATE", "ZONE", "COPIES", "FREE", "READS/S", "UTILIZATION", "SERVICE TIME", "DETAIL")
+		for _, node := range nodes {
+			role := node.Role
+			if node.Leader {
+				role += " (leader)"
+			}
+			if node.Down && node.State != api.NodeDown {
+				node.State = api.NodeDown + ", " + node.State
+			}
+			if node.Role != string(cluster.RoleStorage) {
+				output.AddRow(node.Name, role, node.State, "", "", "", "", "", "", node.Detail)
+				continue
+			}
+			var freeBytes int64
+			for _, disk := range node.Disks {
+				if disk.Writable {
+					freeBytes += disk.FreeBytes
+				}
+			}
+			output.AddRow(node.Name, role, node.State, node.Zone, node.CopyCount, command.FormatBytes(freeBytes), fmt.Sprintf("%.0f", node.ReadsPerSecond),
+				command.FormatPercent(node.Utilization), fmt.Sprintf("%.2f + Exp(%.2f) ms", node.ServiceModel.ShiftMS, node.ServiceModel.ExpMeanMS), formatNodeDetail(node))
+		}
+	})
+}
+
+func formatNodeDetail(node api.Node) string {
+	details := []string{node.Detail}
+	if !node.MaintenanceUntil.IsZero() {
+		details = append(details, "in maintenance until "+node.MaintenanceUntil.Format(time.RFC3339))
+	}
+	for _, disk := range node.Disks {
+		if !disk.Writable {
+			details = append(details, fmt.Sprintf("disk %s: %s", disk.Path, cmp.Or(string(disk.State), disk.Detail)))
+		}
+	}
+	return strings.TrimPrefix(strings.Join(details, "; "), "; ")
+}
+
+type nodeTarget struct {
+	Name               string `arg:"" help:"Node name."`
+	command.Connection `embed:""`
+}
+
+func (t *nodeTarget) report(action string, err error) error {
+	if err != nil {
+		return err
+	}
+	return t.PrintAction("name", t.Name, action)
+}
+
+type nodeDrainCommand struct {
+	Target nodeTarget `embed:""`
+	Wait   bool       `help:"Return once the node is drained."`
+	Force  bool       `env:"-" help:"Drain even if uploads would stop, or videos would depend on one zone."`
+}
+
+func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) error {
+	accepted := api.DrainRiskNone
+	if c.Force {
+		accepted = api.DrainRiskUploads
+	}
+	if err := connection.DrainNodeWithRisk(ctx, c.Target.Name, accepted); client.HasStatus(err, http.StatusConflict) {
+		return fmt.Errorf("%w; add a storage node first, or pass --force", err)
+	} else if err != nil || !c.Wait {
+		return c.Target.report(string(api.NodeDraining), err)
+	}
+	wasDraining := false // The list may not show the drain at first.
+	for ticks := time.Tick(time.Second); ; <-ticks {
+		nodes, err := connection.ListNodes(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(nodes, func(node api.Node) bool {
+			return node.Name == c.Target.Name && node.Role != string(cluster.RoleMetadata)
+		})
+		if index < 0 {
+			return fmt.Errorf("node %s was removed before it was drained", c.Target.Name)
+		}
+		switch state := nodes[index].State; {
+		case state == api.NodeDrained:
+			return c.Target.report(string(api.NodeDrained), nil)
+		case state == api.NodeDraining:
+			wasDraining = true
+		case wasDraining:
+			return fmt.Errorf("the drain of node %s was cancelled: its state is %s", c.Target.Name, state)
+		}
+	}
+}
+
+type nodeUndrainCommand struct {
+	Target nodeTarget `embed:""`
+}
+
+func (c *nodeUndrainCommand) Run(ctx context.Context, connection *client.Client) error {
+	return c.Target.report("active", connection.UndrainNode(ctx, c.Target.Name))
+}
+
+type nodeRemoveCommand struct {
+	Target nodeTarget `embed:""`
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context, connection *client.Client) error {
+	return c.Target.report("removed", connection.RemoveNode(ctx, c.Target.Name))
+}

@@ -1,0 +1,317 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/cli/importer/checkpoint"
+	"github.com/sovira/vodstore/internal/cli/importer/importplan"
+	"github.com/sovira/vodstore/internal/cli/importer/lookupcache"
+)
+
+const (
+	// maxUnsegmentedFileCount is the length of a numbered series above which only samples of its files are looked up.
+	maxUnsegmentedFileCount = 16
+	reviewAdvice            = "to store it, set its action to import in the output of 'vodstore import plan'"
+)
+
+// refusal is the reason why a title is not imported.
+type refusal struct {
+	action importplan.Action
+	reason string
+}
+
+func newReview(format string, arguments ...any) *refusal {
+	return &refusal{importplan.Review, fmt.Sprintf(format, arguments...)}
+}
+
+// videoState is the result of a lookup. video is nil if the video does not exist.
+type videoState struct {
+	video      *api.Video
+	wasDeleted bool
+}
+
+// originIndex has the origins of one directory.
+type originIndex struct {
+	byID   map[string]*api.Origin
+	byFile map[string][]*api.Origin
+}
+
+// ownerFinder finds the videos in which earlier imports have stored a file. It caches their states.
+type ownerFinder struct {
+	*importer
+	idDeriver
+	source string
+	// omitsGuesses limits the search to receipts and origins.
+	omitsGuesses bool
+	states       lookupcache.Cache[videoState]
+	receipts     lookupcache.Cache[[]checkpoint.Receipt]
+	indexedIDs   lookupcache.Cache[[]string]
+}
+
+func newOwnerFinder(i *importer, source string, deriver idDeriver) *ownerFinder {
+	return &ownerFinder{
+		importer: i, idDeriver: deriver, source: source,
+		states: lookupcache.New[videoState](), receipts: lookupcache.New[[]checkpoint.Receipt](), indexedIDs: lookupcache.New[[]string](),
+	}
+}
+
+func (f *ownerFinder) getState(ctx context.Context, id string) (videoState, error) {
+	return f.states.GetOrLoad(id, func() (videoState, error) {
+		record, err := f.getVideo(ctx, id)
+		if client.HasStatus(err, http.StatusNotFound) {
+			return videoState{wasDeleted: command.WasDeleted(err)}, nil
+		}
+		return videoState{video: record}, err
+	})
+}
+
+// getOrigins omits the imports of the same files with another --prefix or source.
+func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originIndex, error) {
+	return f.origins.GetOrLoad(fmt.Sprintf("%q %q %v", f.source, directory, f.idDeriver), func() (originIndex, error) {
+		url := f.source + directory
+		origins, err := fetchWhileBusy(ctx, f.importer, url, func() ([]api.Origin, error) { return f.client.ListOrigins(ctx, url) })
+		index := originIndex{map[string]*api.Origin{}, map[string][]*api.Origin{}}
+		for _, origin := range origins {
+			isPlaylistOfID := func(name string) bool { return discovery.IsPlaylist(name) && f.isDerivedID(origin.ID, directory+name) }
+			if slices.ContainsFunc(origin.Files, isPlaylistOfID) {
+				index.byID[origin.ID] = &origin
+				for _, name := range origin.Files {
+					index.byFile[name] = append(index.byFile[name], &origin)
+				}
+			}
+		}
+		if lacksOrigins(err) {
+			return index, nil
+		}
+		return index, err
+	})
+}
+
+// wasImported is discovery.Options.WasImported.
+func (f *ownerFinder) wasImported(ctx context.Context, entry *importplan.Entry) (bool, error) {
+	list, err := f.listReceipts(entry.ID)
+	expected := f.newReceipt(entry)
+	if found := slices.ContainsFunc(list, func(r checkpoint.Receipt) bool { return len(r.EntryURLs) > 0 && r.HasSameKey(expected) }); found || err != nil {
+		return found, err
+	}
+	for directory := range discovery.ListAncestors(entry.Name) {
+		index, err := f.getOrigins(ctx, directory)
+		if origin := index.byID[entry.ID]; origin != nil || err != nil {
+			return err == nil && slices.ContainsFunc(origin.Entries, func(name string) bool { return slices.Contains(entry.EntryNames, directory+name) }), err
+		}
+	}
+	return false, nil
+}
+
+// findPreviousImport returns the title's receipt, or nil. If an edited plan gave the title another ID, it sets entry.ID.
+func (f *ownerFinder) findPreviousImport(entry *importplan.Entry) (*checkpoint.Receipt, error) {
+	expected := f.newReceipt(entry)
+	list, err := f.listReceipts(entry.ID)
+	if previous, _ := findReceipts(list, expected); previous != nil || err != nil {
+		return previous, err
+	}
+	ids, err := f.listIndexedIDs(expected.SourceURL)
+	for _, id := range ids {
+		if list, err = f.listReceipts(id); err != nil {
+			break
+		} else if previous, _ := findReceipts(list, expected); previous != nil && previous.IsRenamed && previous.Prefix == f.prefix {
+			entry.ID = id
+			return previous, nil
+		}
+	}
+	return nil, err
+}
+
+func (f *ownerFinder) listReceipts(id string) ([]checkpoint.Receipt, error) {
+	return f.receipts.GetOrLoad(id, func() ([]checkpoint.Receipt, error) { return f.workspace.receipts.List(id) })
+}
+
+func (f *ownerFinder) listIndexedIDs(url string) ([]string, error) {
+	return f.indexedIDs.GetOrLoad(url, func() ([]string, error) { return f.workspace.receipts.ListOwners(url) })
+}
+
+// owner is a video that has a file, by a receipt, an origin or only its ID.
+type owner struct {
+	id string
+	// receipts is empty unless one has the file.
+	receipts []checkpoint.Receipt
+	// isEntry means that the file is the video's entry playlist or its only file.
+	isEntry bool
+	// isCertain is false if the video has only a series with the file's name, and isGuess if only its ID suggests it.
+	isCertain, isGuess bool
+	// isForeign marks an import with another source, --prefix or --keep-extension, which is a copy by intent.
+	isForeign bool
+}
+
+// ownerSearch is the search for the owners of one title's files.
+type ownerSearch struct {
+	*ownerFinder
+	entry         *importplan.Entry
+	playlistCount int
+}
+
+// checkTitle refuses a title, or sets entry.Supersedes, if a file that previous lacks is in another video. A package becomes several
+// titles when its playlists leave the bucket, and titles become one when a playlist refers to them.
+func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, title *discovery.Title, previous *checkpoint.Receipt) (result *refusal, _ error) {
+	search := &ownerSearch{ownerFinder: f, entry: entry, playlistCount: len(f.newReceipt(entry).PlaylistURLs)}
+	entry.Supersedes = map[string]string{}
+	members := slices.DeleteFunc(slices.Clone(title.Members), func(member discovery.Member) bool {
+		isRelevant := discovery.MayBeTitle(member.File) || previous == nil && isTracked(member.Name)
+		return !isRelevant || previous != nil && previous.Contains(entry.Source+member.Name)
+	})
+	for _, group := range groupMembers(members, maxUnsegmentedFileCount) {
+		samples, err := f.selectSamples(group.members)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range samples {
+			found, err := search.checkMember(ctx, member)
+			if err != nil || found != nil && found.action == importplan.Omit {
+				return found, err
+			} else if result == nil {
+				result = found
+			}
+		}
+	}
+	return result, nil
+}
+
+// selectSamples returns the middle file of a series, and those that may have been imported as videos of their own.
+func (f *ownerFinder) selectSamples(series []discovery.Member) ([]discovery.Member, error) {
+	if len(series) == 1 || !canBecomeTitle(series[0].Name) {
+		return series[len(series)/2:][:1], nil
+	}
+	ids := make([]string, len(series))
+	for index, member := range series {
+		ids[index] = f.deriveFileID(member.Name)
+	}
+	lists, err := f.workspace.receipts.ListAll(ids)
+	var samples []discovery.Member
+	for index, member := range series {
+		if index == len(series)/2 || lists[ids[index]] != nil {
+			samples = append(samples, member)
+		}
+	}
+	return samples, err
+}
+
+func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) (result *refusal, _ error) {
+	owners, err := s.listOwners(ctx, member)
+	if err != nil {
+		return nil, err
+	}
+	isPlaylist := discovery.IsPlaylist(member.Name)
+	isEntry := s.playlistCount == 0 || isPlaylist && slices.Contains(s.entry.EntryNames, discovery.TrimExtension(member.Name))
+	isServed := s.playlistCount == 0 || isPlaylist || member.IsReferenced
+	for _, owner := range owners {
+		if !isServed && !owner.isEntry && !owner.isGuess {
+			continue
+		}
+		state, err := s.getState(ctx, owner.id)
+		if err != nil {
+			return nil, err
+		}
+		isWhole, takedown := isEntry || owner.isEntry, owner.describeTakedown(state)
+		switch {
+		case state.video != nil && owner.id == s.entry.ID:
+		case takedown != "" && owner.isCertain && isWhole:
+			return newOmission(member, owner.id, takedown), nil
+		case takedown != "" && owner.isCertain && isPlaylist:
+			result = newOmission(member, owner.id, takedown)
+		case takedown != "" && result == nil:
+			result = newReview("%q may be a file of video %q, which was %s; %s", member.Name, owner.id, takedown, reviewAdvice)
+		case takedown != "" || state.video == nil || owner.isForeign || owner.isGuess && (!owner.isEntry || !isPlaylist):
+		case !isWhole:
+			return nil, nil // Titles may share an intro or a soundtrack, and the takedown of one leaves it to the others.
+		case isServed && owner.isEntry && (!isEntry || s.playlistCount == 0 && len(s.entry.Files) > 1):
+			s.entry.Supersedes[owner.id] = state.video.SHA256
+		case isServed && result == nil:
+			result = newReview("%q is already stored in video %q, and a takedown of one would leave the other; %s, and then delete the video that is not needed", member.Name, owner.id, reviewAdvice)
+		}
+	}
+	return result, nil
+}
+
+func newOmission(member discovery.Member, id, takedown string) *refusal {
+	return &refusal{importplan.Omit, fmt.Sprintf("%q is a file of video %q, which was %s; to store it, set its action to reimport in a plan", member.Name, id, takedown)}
+}
+
+// describeTakedown returns "" unless the video was deleted or changed after its import.
+func (o *owner) describeTakedown(state videoState) string {
+	switch {
+	case state.video == nil && (state.wasDeleted || len(o.receipts) > 0):
+		return "deleted"
+	case state.video != nil && len(o.receipts) > 0 && !slices.ContainsFunc(o.receipts, func(r checkpoint.Receipt) bool { return r.SHA256 == state.video.SHA256 }):
+		return "changed"
+	}
+	return ""
+}
+
+// listOwners prefers receipts to origins, and origins to guesses.
+func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) (owners []owner, _ error) {
+	url, isKnown := s.entry.Source+member.Name, map[string]bool{}
+	indexedIDs, err := s.listIndexedIDs(url)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Concat(s.listAllIDs(member.Name), indexedIDs) {
+		list, err := s.listReceipts(id)
+		if err != nil {
+			return nil, err
+		} else if isKnown[id] || len(list) == 0 {
+			continue
+		}
+		index := slices.IndexFunc(list, func(r checkpoint.Receipt) bool { return r.Contains(url) })
+		if index >= 0 {
+			receipt := list[index]
+			isOwn := receipt.IsRenamed && receipt.Prefix == s.prefix || s.isDerivedID(id, strings.TrimPrefix(receipt.SourceURL, s.entry.Source))
+			owners = append(owners, owner{id: id, receipts: list, isEntry: receipt.IsEntry(url), isCertain: true, isForeign: !isOwn})
+		}
+		isKnown[id] = index >= 0 || canBecomeTitle(member.Name) && slices.ContainsFunc(list, func(r checkpoint.Receipt) bool { return r.Endpoint != "" })
+	}
+	guesses := s.guessOwners(member)
+	for directory := range discovery.ListAncestors(member.Name) {
+		index, err := s.getOrigins(ctx, directory)
+		if err != nil {
+			return nil, err
+		}
+		name := strings.TrimPrefix(member.Name, directory)
+		for position, origin := range slices.Concat(index.byFile[name], index.byFile[discovery.FormatSeriesName(name)]) {
+			if !isKnown[origin.ID] {
+				isEntry := discovery.IsPlaylist(name) && slices.Contains(origin.Entries, discovery.TrimExtension(name))
+				owners, isKnown[origin.ID] = append(owners, owner{id: origin.ID, isEntry: isEntry, isCertain: position < len(index.byFile[name])}), true
+			}
+		}
+		guesses = slices.DeleteFunc(guesses, func(guess owner) bool { return index.byID[guess.id] != nil })
+	}
+	return append(owners, slices.DeleteFunc(guesses, func(guess owner) bool { return isKnown[guess.id] || guess.id == s.entry.ID })...), nil
+}
+
+// guessOwners returns the videos that have no origin even if they contain the file. Each costs a lookup.
+func (s *ownerSearch) guessOwners(member discovery.Member) (owners []owner) {
+	if s.omitsGuesses || !canBecomeTitle(member.Name) {
+		return nil
+	}
+	owners = append(owners, owner{id: s.deriveFileID(member.Name), isEntry: true, isGuess: true})
+	isPlaylist, directoryIDs := discovery.IsPlaylist(member.Name), s.listDirectoryIDs(member.Name)
+	switch isBelow := strings.Count(member.Name, "/") > strings.Count(s.entry.Name, "/"); {
+	case s.playlistCount == 1 && isPlaylist: // It may be a variant, also of a package that v0.7.0 imported.
+		directoryIDs = append(directoryIDs, s.listPrefixPlaylistIDs(member.Name)...)
+	case isPlaylist:
+		return append(owners, owner{id: directoryIDs[0], isEntry: isBelow, isGuess: true})
+	case s.playlistCount > 0:
+		return owners
+	}
+	for _, id := range directoryIDs {
+		owners = append(owners, owner{id: id, isGuess: true})
+	}
+	return owners
+}
