@@ -15,6 +15,8 @@ type RetiredNode struct {
 	IsLost bool `cbor:"4,keyasint,omitempty"`
 	// MayAnswer means that the node may not know that it has left, so a gateway that is cut off with it may count its answers.
 	MayAnswer bool `cbor:"5,keyasint,omitempty"`
+	// MayFormQuorum means that so few nodes have survived the loss that such a gateway needs no answer from any of them.
+	MayFormQuorum bool `cbor:"6,keyasint,omitempty"`
 }
 
 // RetiredNodes is a set that only grows.

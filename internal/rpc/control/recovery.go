@@ -26,6 +26,8 @@ type WriteMarkersRequest struct {
 	NeedsRosterLimit, NeedsRebuiltIncarnation bool
 	// IsRepeated keeps the markers, which may be of any age, out of ListRemovals.
 	IsRepeated bool `cbor:",omitempty"`
+	// Revision is that of the write's commit in the video's shard, or 0 if the markers repeat the catalog's state. v0.7.0 omits it.
+	Revision *int64 `cbor:",omitempty"`
 }
 
 // WriteMarkersResult has only the fields that the request needs.
