@@ -74,4 +74,6 @@ The two commands alternated against a generated bucket and 12 local storage node
 | `import plan` of those, and of 1 million files (one run each) | | 22 s and 131 MB; 124 s and 94 MB |
 
 The worst gap was a dry run of new files: 51 s of CPU against 35 s for 30,000, because applying repeated the search for owners. It now does so only for a saved plan, which gave 8.3 s against 11.3 s for 10,000 (one run each).
-A plain import therefore misses a takedown under another ID only if a saved plan of the same source stores that ID while the import runs.
+That let a plain import miss a takedown under another ID, if another run stored that ID meanwhile: `TestConcurrentImports` showed it with one work directory and with two.
+Only a dry run now skips the search. Every upload has it before the transfer, and again after the commit, which it undoes, because a commit can have no condition on another ID.
+The second search reads the origins again. A directory's listing stays valid for 1 ms for each origin, or 100,000 packages in one directory would each read all the others.

@@ -33,7 +33,7 @@ type importer struct {
 	origins   lookupcache.Cache[originIndex]
 	// isPlanWhole means that the plan has the entries of the other shards too.
 	isPlanWhole bool
-	// isPlanSaved means that other imports of its source may have run since it was derived.
+	// isPlanSaved means that another run has derived the plan.
 	isPlanSaved bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -19,7 +20,9 @@ import (
 const (
 	// maxUnsegmentedFileCount is the length of a numbered series above which only samples of its files are looked up.
 	maxUnsegmentedFileCount = 16
-	reviewAdvice            = "to store it, set its action to import in the output of 'vodstore import plan'"
+	// originLifetime keeps the repeated listing of a large directory at about 1% of an import's time.
+	originLifetime = time.Millisecond
+	reviewAdvice   = "to store it, set its action to import in the output of 'vodstore import plan'"
 )
 
 // refusal is the reason why a title is not imported.
@@ -42,6 +45,8 @@ type videoState struct {
 type originIndex struct {
 	byID   map[string]*api.Origin
 	byFile map[string][]*api.Origin
+	// validUntil follows the request by originLifetime for each origin.
+	validUntil time.Time
 }
 
 // ownerFinder finds the videos in which earlier imports have stored a file. It caches their states.
@@ -51,9 +56,11 @@ type ownerFinder struct {
 	source string
 	// omitsGuesses limits the search to receipts and origins.
 	omitsGuesses bool
-	states       lookupcache.Cache[videoState]
-	receipts     lookupcache.Cache[[]checkpoint.Receipt]
-	indexedIDs   lookupcache.Cache[[]string]
+	// committedAt is zero, or the time of a commit, after which the origins are read again.
+	committedAt time.Time
+	states      lookupcache.Cache[videoState]
+	receipts    lookupcache.Cache[[]checkpoint.Receipt]
+	indexedIDs  lookupcache.Cache[[]string]
 }
 
 func newOwnerFinder(i *importer, source string, deriver idDeriver) *ownerFinder {
@@ -75,10 +82,11 @@ func (f *ownerFinder) getState(ctx context.Context, id string) (videoState, erro
 
 // getOrigins omits the imports of the same files with another --prefix or source.
 func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originIndex, error) {
-	return f.origins.GetOrLoad(fmt.Sprintf("%q %q %v", f.source, directory, f.idDeriver), func() (originIndex, error) {
-		url := f.source + directory
+	key := fmt.Sprintf("%q %q %v", f.source, directory, f.idDeriver)
+	load := func() (originIndex, error) {
+		url, requestedAt := f.source+directory, time.Now()
 		origins, err := fetchWhileBusy(ctx, f.importer, url, func() ([]api.Origin, error) { return f.client.ListOrigins(ctx, url) })
-		index := originIndex{map[string]*api.Origin{}, map[string][]*api.Origin{}}
+		index := originIndex{map[string]*api.Origin{}, map[string][]*api.Origin{}, requestedAt.Add(time.Duration(len(origins)) * originLifetime)}
 		for _, origin := range origins {
 			isPlaylistOfID := func(name string) bool { return discovery.IsPlaylist(name) && f.isDerivedID(origin.ID, directory+name) }
 			if slices.ContainsFunc(origin.Files, isPlaylistOfID) {
@@ -92,7 +100,12 @@ func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originI
 			return index, nil
 		}
 		return index, err
-	})
+	}
+	if index, err := f.origins.GetOrLoad(key, load); err != nil || !index.validUntil.Before(f.committedAt) {
+		return index, err
+	}
+	f.origins.Remove(key)
+	return f.origins.GetOrLoad(key, load)
 }
 
 // wasImported is discovery.Options.WasImported.

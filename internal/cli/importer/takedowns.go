@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -12,13 +13,17 @@ import (
 	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
-// checkOwners returns why the title is omitted, if it has files of a video that was imported and taken down after the plan was derived.
-func (t *titleImport) checkOwners(ctx context.Context) (reason string, _ error) {
-	if !t.isPlanSaved || t.isReimport || t.entry.SourceName == "" || t.stored != nil && t.previous == nil {
+// checkOwners returns why the title is omitted, if it has files of a video that was imported and taken down after the plan
+// was derived. committed is nil before the upload.
+func (t *titleImport) checkOwners(ctx context.Context, committed *api.Video) (reason string, _ error) {
+	if t.DryRun && !t.isPlanSaved || t.isReimport || t.entry.SourceName == "" || t.stored != nil && t.previous == nil {
 		return "", nil
 	}
 	entry, finder := *t.entry, newOwnerFinder(t.importer, t.entry.Source, t.newIDDeriver())
-	finder.omitsGuesses = true
+	if finder.omitsGuesses = true; committed != nil {
+		finder.committedAt = time.Now()
+		_, _ = finder.states.GetOrLoad(committed.ID, func() (videoState, error) { return videoState{video: committed}, nil })
+	}
 	refused, err := finder.checkTitle(ctx, &entry, t.title, t.previous)
 	if refused != nil && refused.action == importplan.Omit {
 		return refused.reason, nil
@@ -52,7 +57,10 @@ func (t *titleImport) checkSuperseded(ctx context.Context) (reason string, _ err
 
 // undoAfterTakedown follows the commit of record, which can have no condition on another ID.
 func (t *titleImport) undoAfterTakedown(ctx context.Context, record *api.Video) (reason string, err error) {
-	if reason, err = t.checkSuperseded(ctx); reason == "" {
+	if reason, err = t.checkSuperseded(ctx); reason == "" && err == nil {
+		reason, err = t.checkOwners(ctx, record)
+	}
+	if reason == "" {
 		return "", err
 	}
 	writeContext, precondition := client.WithIdempotencyKey(ctx), client.Precondition{IfVersion: record.Version}

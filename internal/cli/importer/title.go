@@ -92,7 +92,7 @@ func (i *importer) importTitle(ctx context.Context, flags applyFlags, entry *imp
 		t.receipt.HasOrigin = t.previous.HasOrigin
 		return t.keepVideo(ctx, t.previous.SHA256)
 	}
-	if reason, err := t.checkOwners(ctx); reason != "" || err != nil {
+	if reason, err := t.checkOwners(ctx, nil); reason != "" || err != nil {
 		return importResult{Status: statusOmitted, Reason: reason}, err
 	}
 	if t.DryRun {

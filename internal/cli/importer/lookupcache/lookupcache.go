@@ -31,3 +31,6 @@ func (c Cache[T]) GetOrLoad(key string, load func() (T, error)) (T, error) {
 	}
 	return get()
 }
+
+// Remove makes the next request of key load it again.
+func (c Cache[T]) Remove(key string) { c.results.Remove(key) }

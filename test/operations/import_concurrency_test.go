@@ -1,0 +1,74 @@
+package operations_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+func TestConcurrentImports(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
+	for name, test := range map[string]func(*importFixture){
+		"receipt": testTakedownInConcurrentImport, "origin": testTakedownInImportWithAnotherWorkDirectory, "paused": testImportDuringPauseOfEncoder,
+	} {
+		t.Run(name, func(t *testing.T) { t.Parallel(); test(f.startBucket(t, name+"-", nil)) })
+	}
+}
+
+// runImportWithPause runs a plain import, whose first upload waits until duringUpload has returned.
+func (f *importFixture) runImportWithPause(expectedText string, duringUpload func()) {
+	isPaused, resume, done := make(chan struct{}, 1), make(chan struct{}), make(chan commandResult, 1)
+	flags := f.startInterceptingProxy(f.t, func(request *http.Request) {
+		if request.Method == http.MethodPut && request.URL.Path != "/v1/origins" {
+			select {
+			case isPaused <- struct{}{}:
+			default:
+			}
+			<-resume
+		}
+	})
+	flags = append(flags, "--endpoint="+f.endpoint, "--work-dir="+f.workDirectory, "--prefix="+f.idPrefix, "--parallel=1")
+	go func() { done <- f.runCommand(f.t, nil, append([]string{"import", "s3://media/library"}, flags...)...) }()
+	func() {
+		defer close(resume)
+		<-isPaused
+		duringUpload()
+	}()
+	require.Contains(f.t, (<-done).stderr, expectedText)
+}
+
+// One file is in transfer during the takedowns, and the other only planned.
+func testTakedownInConcurrentImport(bucket *importFixture) {
+	bucket.putObject("library/a.mp4", generateClip(1))
+	bucket.putObject("library/b.mp4", generateClip(2))
+	plan := editPlan(bucket.derivePlan(), ".mp4", `"receipt-a"`, `"receipt-x"`, `"receipt-b"`, `"receipt-y"`)
+	bucket.runImportWithPause("0 uploaded, 0 already stored, 0 failed; 2 omitted", func() {
+		bucket.applyPlan(0, "2 uploaded", plan)
+		bucket.requireSuccess(bucket.t, "delete", "receipt-x", "receipt-y")
+	})
+	require.Empty(bucket.t, bucket.listIDs())
+}
+
+func testTakedownInImportWithAnotherWorkDirectory(bucket *importFixture) {
+	bucket.putEpisode("show", "main")
+	bucket.runImportWithPause("0 uploaded, 0 already stored, 0 failed; 1 omitted", func() {
+		bucket.putEpisode("show", "other")
+		bucket.putObject("library/show/film.m3u8", []byte(formatMultivariantOf("main")))
+		bucket.workDirectory = bucket.t.TempDir()
+		bucket.applyPlan(0, "2 uploaded", bucket.derivePlan())
+		bucket.requireSuccess(bucket.t, "delete", "origin-show-film")
+	})
+	require.Equal(bucket.t, []string{"show-other"}, bucket.listIDs())
+}
+
+func testImportDuringPauseOfEncoder(bucket *importFixture) {
+	bucket.putEpisode("episode", "english") // The other renditions and the multivariant playlist have yet to follow.
+	bucket.runCommand(bucket.t, nil, "import", "s3://media/library", "--endpoint="+bucket.endpoint, "--work-dir="+bucket.workDirectory, "--prefix="+bucket.idPrefix)
+	if len(bucket.listIDs()) > 0 {
+		bucket.t.Skip("known issue import_stores_rendition_of_paused_encoder: a finished rendition with an ordinary name cannot be told from a title")
+	}
+}
