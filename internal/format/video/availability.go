@@ -1,0 +1,67 @@
+package video
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// maxPeriodYear keeps a bound within the Unix nanoseconds of an int64.
+const minPeriodYear, maxPeriodYear = 1971, 2261
+
+// Period is the time from From to just before Until. A zero bound is absent.
+type Period struct {
+	From, Until time.Time `cbor:",omitzero"`
+}
+
+// ParsePeriod takes bounds in RFC 3339, or "".
+func ParsePeriod(from, until string) (period Period, err error) {
+	for _, bound := range []struct {
+		name, text string
+		value      *time.Time
+	}{{"from", from, &period.From}, {"until", until, &period.Until}} {
+		if bound.text == "" {
+			continue
+		}
+		value, err := time.Parse(time.RFC3339, bound.text)
+		if err != nil {
+			return Period{}, fmt.Errorf("the period's bound %q is %.40q, expected an RFC 3339 time such as 2030-01-31T20:00:00Z", bound.name, bound.text)
+		} else if *bound.value = value.UTC(); value.UTC().Year() < minPeriodYear || value.UTC().Year() > maxPeriodYear {
+			return Period{}, fmt.Errorf("the period's bound %q is %s, expected a year from %d to %d", bound.name, bound.text, minPeriodYear, maxPeriodYear)
+		}
+	}
+	if !period.Until.IsZero() && !period.Until.After(period.From) {
+		return Period{}, fmt.Errorf("the period is from %s until %s, expected an end after its start", from, until)
+	}
+	return period, nil
+}
+
+// Availability says when viewers may play any version of a video. The zero value always allows it.
+type Availability struct {
+	Period
+	// IsWithdrawn overrides the period. No upload resets it.
+	IsWithdrawn bool `cbor:",omitempty"`
+	// Order is the commit order of the last change.
+	Order uint64 `cbor:",omitempty"`
+}
+
+// Allows reports whether viewers may play at now.
+func (a Availability) Allows(now time.Time) bool {
+	return !a.IsWithdrawn && !now.Before(a.From) && (a.Until.IsZero() || now.Before(a.Until))
+}
+
+// Restricts reports whether a forbids any time that previous allows.
+func (a Availability) Restricts(previous Availability) bool {
+	endsEarlier := !a.Until.IsZero() && (previous.Until.IsZero() || a.Until.Before(previous.Until))
+	return !previous.IsWithdrawn && cmp.Or(a.IsWithdrawn, a.From.After(previous.From), endsEarlier)
+}
+
+// Publish ends a withdrawal, and removes the bounds that exclude now.
+func (a *Availability) Publish(now time.Time) {
+	if a.IsWithdrawn = false; now.Before(a.From) {
+		a.From = time.Time{}
+	}
+	if !now.Before(a.Until) {
+		a.Until = time.Time{}
+	}
+}
