@@ -30,10 +30,10 @@ func TestStreamOwners(t *testing.T) {
 		require.True(t, bytes.Equal(content, played))
 	}
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		paths, previous := h.startStream(t, h.upload(t, "probe", content[:10])), h.sumCounter(t, "forwarded_bytes_total")
+		paths, previous := h.startStream(t, h.upload(t, "probe", content[:10])), h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total")
 		h.selectGateway(1).readSegments(t, paths)
 		h.selectGateway(2).readSegments(t, paths)
-		require.Equal(t, previous+20, h.sumCounter(t, "forwarded_bytes_total"))
+		require.Equal(t, previous+20, h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total"))
 	}, waitTimeout, pollInterval, "the gateways know each other")
 
 	t.Run("one gateway opens the version", func(t *testing.T) {

@@ -70,19 +70,24 @@ func (r *Reader) ReadObject(ctx context.Context, placement *video.Placement, lay
 }
 
 func (r *Reader) readObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority, suspected selection.FragmentSet) (*buffer.Buffer, error) {
-	operation, err := r.startBlockOperation(placement, layout, objectIndex, priority)
-	if err != nil {
+	if err := layout.checkIndex(placement, objectIndex); err != nil {
 		return nil, err
 	}
-	defer operation.finish()
+	operation := r.startBlockOperation(placement, layout, objectIndex, priority)
 	operation.suspected = suspected
-	operation.output = buffer.Get(video.DataFragments * operation.getFragmentSize())
-	object, err := operation.receiveObject(ctx, layout.Manifest.Objects[objectIndex])
+	return operation.readObject(ctx, layout.Manifest.Objects[objectIndex])
+}
+
+// readObject finishes the operation.
+func (o *operation) readObject(ctx context.Context, expected manifest.Object) (*buffer.Buffer, error) {
+	defer o.finish()
+	o.output = buffer.Get(video.DataFragments * o.getFragmentSize())
+	object, err := o.receiveObject(ctx, expected)
 	if err != nil {
-		return nil, fmt.Errorf("read object: video_id=%s object_index=%d: %w", placement.ID, objectIndex, err)
+		return nil, fmt.Errorf("read object: video_id=%s object_index=%d: %w", o.placement.ID, o.objectIndex, err)
 	}
-	operation.recordSuccess()
-	object.Truncate(int(layout.Manifest.Objects[objectIndex].Size))
+	o.recordSuccess()
+	object.Truncate(int(expected.Size))
 	return object, nil
 }
 
@@ -108,10 +113,10 @@ func (r *Reader) ReadBlock(ctx context.Context, placement *video.Placement, layo
 }
 
 func (r *Reader) copyBlock(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, fragment uint8, priority Priority) (*buffer.Buffer, error) {
-	operation, err := r.startBlockOperation(placement, layout, objectIndex, priority)
-	if err != nil {
+	if err := layout.checkIndex(placement, objectIndex); err != nil {
 		return nil, err
 	}
+	operation := r.startBlockOperation(placement, layout, objectIndex, priority)
 	defer operation.finish()
 	operation.fragments, operation.healthyOnly = 1<<fragment, true
 	verified, err := operation.receiveVerified(ctx, operation.verifyBlock)
@@ -124,15 +129,19 @@ func (r *Reader) copyBlock(ctx context.Context, placement *video.Placement, layo
 	return block, nil
 }
 
-func (r *Reader) startBlockOperation(placement *video.Placement, layout *Layout, objectIndex int, priority Priority) (*operation, error) {
-	if count := len(layout.Manifest.Objects); objectIndex < 0 || objectIndex >= count {
-		return nil, fmt.Errorf("read object: video_id=%s has %d objects, requested object_index=%d", placement.ID, count, objectIndex)
+func (l *Layout) checkIndex(placement *video.Placement, objectIndex int) error {
+	if count := len(l.Manifest.Objects); objectIndex < 0 || objectIndex >= count {
+		return fmt.Errorf("read object: video_id=%s has %d objects, requested object_index=%d", placement.ID, count, objectIndex)
 	}
+	return nil
+}
+
+func (r *Reader) startBlockOperation(placement *video.Placement, layout *Layout, objectIndex int, priority Priority) *operation {
 	read := transport.Read{Offset: layout.Offsets[objectIndex], Length: int(layout.Offsets[objectIndex+1] - layout.Offsets[objectIndex])}
 	operation := r.startOperation(layout.getCopyIndex(placement), objectIndex, read, priority)
 	operation.layout, operation.sequence = layout, priority.Sequence
-	operation.sequence.End = min(operation.sequence.End, len(layout.Manifest.Objects))
-	return operation, nil
+	operation.sequence.End = min(operation.sequence.End, len(layout.Offsets)-1)
+	return operation
 }
 
 // receiveVerified returns the first response that verify accepts.

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 // MaxQueryBytes limits the body of a query. Its response is limited by MaxPayloadBytes.
@@ -18,9 +20,21 @@ var ErrQueryUnsupported = errors.New("the node does not answer queries on read c
 
 // QueryHandler is a Handler that also answers queries: small calls that share the connections of reads.
 type QueryHandler interface {
-	// HandleQuery runs on a goroutine of its own. It owns body, and must return soon.
+	// HandleQuery runs on a goroutine of its own. It owns body, and is not told when the caller leaves.
 	HandleQuery(body []byte) (response []byte, err error)
 }
+
+// ServeQueries adds the read protocol to the listener of a node that stores no copies. Call it before n.Serve.
+func ServeQueries(n *node.Node, handle func(body []byte) ([]byte, error)) {
+	Serve(n, queryOnlyHandler(handle))
+}
+
+type queryOnlyHandler func(body []byte) ([]byte, error)
+
+func (h queryOnlyHandler) HandleQuery(body []byte) ([]byte, error) { return h(body) }
+func (queryOnlyHandler) Submit(request *Request)                   { request.Fail(StatusBusy) }
+func (queryOnlyHandler) Cancel(*Request)                           {}
+func (queryOnlyHandler) GetFeedback() selection.Feedback           { return selection.Feedback{} }
 
 // Query sends body to the node's QueryHandler, and returns the response. It counts as no read in the peer's state.
 func (p *Peer) Query(ctx context.Context, body []byte) ([]byte, error) {

@@ -1,5 +1,6 @@
 // Package forwarding takes each request of a stream to the gateway that owns the stream, so that
-// only one gateway holds its manifest, deadline and windows (journal/stream-owners.md).
+// only one gateway holds its manifest, deadline and windows (journal/stream-owners.md). The sender
+// of the request reads a segment's bytes itself, as the owner orders. Other bodies are relayed.
 //
 // Ownership only saves work. Any gateway can answer any request, and does so whenever the owner
 // fails, declines or is late. A forwarded request is never forwarded again.
@@ -7,12 +8,15 @@ package forwarding
 
 import (
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 )
@@ -50,7 +54,12 @@ type Forwarder struct {
 	runs    *otter.Cache[uint64, run]
 	adopted *otter.Cache[uint64, struct{}]
 
-	forwardedRequests, forwardedBytes, fallbacks, heartbeats prometheus.Counter
+	// ServeReads sets reader and queryClient.
+	reader          *fetch.Reader
+	queryClient     *transport.Client
+	pendingRequests sync.Map // *pendingRequest by its ID
+
+	forwardedRequests, forwardedBytes, delegatedBytes, fallbacks, heartbeats prometheus.Counter
 }
 
 // New returns a Forwarder that knows no other gateway.
@@ -63,6 +72,7 @@ func New(config Config) *Forwarder {
 		transport:         newTransport(config.Client.Transport.(*http.Transport)),
 		forwardedRequests: newCounter("forwarded_requests_total", "Requests sent to the gateway that owns their stream."),
 		forwardedBytes:    newCounter("forwarded_bytes_total", "Body bytes relayed from the owners of streams."),
+		delegatedBytes:    newCounter("delegated_bytes_total", "Body bytes of forwarded requests that this gateway obtained itself, as their owners ordered."),
 		fallbacks:         newCounter("forwarding_fallbacks_total", "Forwarded requests that this gateway then answered itself."),
 		heartbeats:        newCounter("forwarding_heartbeats_total", "Heartbeats sent to silent or failed gateways."),
 	}

@@ -18,7 +18,11 @@ const (
 	senderHeader    = "Vodstore-Sender"
 	conditionHeader = "Vodstore-Condition" // the sender's
 	handoverHeader  = "Vodstore-Handover"  // in a response, asks the sender to adopt the stream
-	statusDeclined  = http.StatusMisdirectedRequest
+	// requestIDHeader offers to read the body, and names the request in ReadOrders. A response whose body
+	// the sender has read has delegatedLengthHeader in place of Content-Length.
+	requestIDHeader       = "Vodstore-Request-Id"
+	delegatedLengthHeader = "Vodstore-Delegated-Length"
+	statusDeclined        = http.StatusMisdirectedRequest
 )
 
 // ErrDeclined leaves a forwarded request to its sender.
@@ -37,7 +41,7 @@ func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(h
 		var err error
 		if request.URL, err = url.ParseRequestURI(request.Header.Get(uriHeader)); err != nil || !isReady() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
-		} else if serve(writer, request) != nil {
+		} else if serve(f.addDelegate(writer, request)) != nil {
 			clear(writer.Header())
 			writer.WriteHeader(statusDeclined)
 		}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -35,6 +36,7 @@ type peer struct {
 	address    string
 	heartbeat  singleflight.Group
 	handshakes *semaphore.Weighted
+	queries    *transport.Peer // carries ReadOrders
 
 	mutex                 sync.Mutex // guards the following fields, and is never held during a call
 	isDown, hasRetryTimer bool
@@ -50,10 +52,15 @@ func (f *Forwarder) SetNodes(nodes []cluster.Node) {
 			continue
 		}
 		if peers[id] = previous[id]; peers[id] == nil || peers[id].address != node.Address {
-			peers[id] = &peer{forwarder: f, id: id, address: node.Address, handshakes: semaphore.NewWeighted(maxHandshakesPerPeer)}
+			peers[id] = &peer{forwarder: f, id: id, address: node.Address, handshakes: semaphore.NewWeighted(maxHandshakesPerPeer), queries: f.addQueryPeer(node.Address)}
 		}
 	}
 	f.peers.Store(&peers)
+	for id, replaced := range previous {
+		if replaced != peers[id] && replaced.queries != nil {
+			replaced.queries.Close()
+		}
+	}
 }
 
 func (p *peer) isUp() bool {

@@ -33,7 +33,7 @@ const (
 
 // viewerHeaders are those that a playback response depends on.
 var viewerHeaders = []string{
-	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri", "Prefer",
+	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri", "Prefer", "Via", "Cdn-Loop",
 	"Cmcd-Request", "Cmcd-Object", "Cmcd-Status", "Cmcd-Session",
 }
 
@@ -63,7 +63,6 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, rou
 	header.Del("Connection")
 	maps.Copy(writer.Header(), header)
 	writer.WriteHeader(status)
-	f.forwardedBytes.Add(float64(body.GetSize()))
 	body.Transmit(writer, request)
 	return true
 }
@@ -81,7 +80,10 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 		cancel()
 	}).Stop()
 
-	received, err := owner.roundTrip(ctx, f.newForwardedRequest(owner, request, own))
+	pending := f.beginRequest(ctx)
+	defer pending.body.Release()
+	received, err := owner.roundTrip(ctx, f.newForwardedRequest(owner, request, own, pending.id))
+	f.endRequest(pending)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -90,12 +92,22 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 		owner.recordAnswer()
 	}
 	status, size, source := received.StatusCode, int(received.ContentLength), io.Reader(received.Body)
-	switch {
+	switch delegatedLength := received.Header[delegatedLengthHeader]; {
+	case status < http.StatusBadRequest && delegatedLength != nil:
+		if size != 0 || delegatedLength[0] != strconv.Itoa(pending.body.GetSize()) {
+			return 0, nil, ErrDeclined
+		}
+		received.Header["Content-Length"] = delegatedLength
+		delete(received.Header, delegatedLengthHeader)
+		*body, pending.body = pending.body, *body
+		f.delegatedBytes.Add(float64(body.GetSize()))
+		return status, received.Header, nil
 	case status < http.StatusBadRequest && source == http.NoBody:
 		return status, received.Header, nil
 	case status >= http.StatusBadRequest || size < 0:
 		return 0, nil, ErrDeclined
 	}
+	pending.body.Release() // The owner has given up its order, and this memory would delay the next line.
 	entry, err := f.Cache.ReadUncached(ctx, size, func() (*buffer.Buffer, error) {
 		return receiveBody(owner, source, size, timeout)
 	})
@@ -103,6 +115,7 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 		return 0, nil, err
 	}
 	body.AppendSlice(entry, 0, size)
+	f.forwardedBytes.Add(float64(size))
 	return status, received.Header, nil
 }
 
@@ -123,8 +136,11 @@ func receiveBody(owner *peer, source io.Reader, size int, timeout *time.Timer) (
 	return content, err
 }
 
-func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Condition) *http.Request {
+func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Condition, requestID uint64) *http.Request {
 	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, conditionHeader: {strconv.Itoa(int(own))}, "User-Agent": nil}
+	if f.reader != nil {
+		header[requestIDHeader] = []string{strconv.FormatUint(requestID, 10)}
+	}
 	for _, name := range viewerHeaders {
 		if values, found := request.Header[name]; found {
 			header[name] = values

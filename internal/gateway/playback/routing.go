@@ -15,7 +15,7 @@ import (
 )
 
 // ExposedHeaders are the response headers that players on other origins may read.
-const ExposedHeaders = "Retry-After, Content-Range, ETag"
+const ExposedHeaders = "Retry-After, Content-Range, ETag, CMSD-Dynamic"
 
 // Header values that every playback response shares. The CORS headers do not depend on Origin, so
 // a cache may give one response to all viewers.

@@ -33,7 +33,7 @@ func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
 }
 
 func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) error {
-	entry := s.server.Cache.Find(audio)
+	entry := s.server.Cache.Join(s.request.Context(), audio, s.timing.Deadline)
 	if entry == nil {
 		return s.loadPairedSlice(slice, audio, s.object)
 	}
@@ -42,13 +42,17 @@ func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) 
 	return nil
 }
 
-// loadPairedSlice ends the pin of own or, if this is the first request of the pair, pins other.
 func (s *streamRequest) loadPairedSlice(slice manifest.Slice, own, other segmentcache.Key) error {
 	s.isPaired = true
 	entry, err := s.loadWholeObject(slice)
-	if err != nil {
-		return err
+	if err == nil {
+		s.pinOther(own, other, entry)
 	}
+	return err
+}
+
+// pinOther ends the pin of own or, if this is the first request of the pair, pins other, which entry contains.
+func (s *streamRequest) pinOther(own, other segmentcache.Key, entry *segmentcache.Entry) {
 	server, lifetime := s.server, objectPinLifetime
 	if other.IsPart {
 		lifetime = audioPinLifetime
@@ -58,5 +62,4 @@ func (s *streamRequest) loadPairedSlice(slice manifest.Slice, own, other segment
 	if !server.Cache.Unpin(own) {
 		server.Cache.Pin(other, entry, lifetime)
 	}
-	return nil
 }

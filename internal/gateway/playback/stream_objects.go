@@ -18,7 +18,19 @@ func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
 		return fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, s.object.Length)
 	}
 	audio, hasAudio := s.findAudioPart()
-	switch isAudio := hasAudio && slice.Offset >= int(audio.Offset); {
+	isAudio := hasAudio && slice.Offset >= int(audio.Offset)
+	if delegate := s.selectDelegate(slice, hasAudio); delegate != nil {
+		if hasAudio && !isAudio {
+			err = s.delegatePairedSlice(delegate, slice, audio)
+		} else {
+			_, err = s.delegateSlice(delegate, slice, segmentcache.Key{})
+		}
+		if err == nil || delegate.HasRead() || s.request.Context().Err() != nil {
+			s.recordDelivery(slice.Object, s.work, err)
+			return err
+		}
+	}
+	switch {
 	case isAudio:
 		err = s.loadAudio(slice, audio)
 	case s.isSmallRange(slice):
@@ -33,8 +45,7 @@ func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
 }
 
 func getObjectKey(version *versions.Version, index int) segmentcache.Key {
-	object := version.Layout.Manifest.Objects[index]
-	return segmentcache.Key{Version: version.GetPlacement().Version, Index: uint32(index), Length: object.Size, Checksum: object.Checksum}
+	return segmentcache.NewKey(version.GetPlacement().Version, index, version.Layout.Manifest.Objects[index])
 }
 
 // appendEntry appends what the entry of key contains of slice, and takes over the reference.
@@ -55,5 +66,9 @@ func (s *streamRequest) loadWholeObject(slice manifest.Slice) (*segmentcache.Ent
 
 func (s *streamRequest) readObject() (*buffer.Buffer, error) {
 	index := int(s.object.Index)
-	return s.server.Versions.ReadObject(s.request.Context(), s.version, index, fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(index), Work: &s.work})
+	return s.server.Versions.ReadObject(s.request.Context(), s.version, index, s.newReadPriority(index))
+}
+
+func (s *streamRequest) newReadPriority(objectIndex int) fetch.Priority {
+	return fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(objectIndex), Work: &s.work}
 }

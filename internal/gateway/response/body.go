@@ -29,6 +29,9 @@ func (b *Body) AppendBytes(part []byte) {
 	}
 }
 
+// AppendAbsent counts length bytes that another gateway will send. Transmit writes nothing for them but the header.
+func (b *Body) AppendAbsent(length int) { b.parts, b.size = append(b.parts, nil), b.size+length }
+
 // AppendSlice takes over the reference to entry.
 func (b *Body) AppendSlice(entry *segmentcache.Entry, offset, length int) {
 	b.entries = append(b.entries, entry)

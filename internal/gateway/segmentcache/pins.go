@@ -43,3 +43,11 @@ func (c *Cache) Unpin(key Key) bool {
 	found.pinCount--
 	return true
 }
+
+// IsPinnedOrReading reports whether a request for key would find it pinned, or a read of it in progress.
+func (c *Cache) IsPinnedOrReading(key Key) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found := c.findSlot(key)
+	return c.flights[key] != nil || found != nil && found.getWait(c.getTime()) < 0
+}

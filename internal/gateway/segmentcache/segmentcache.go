@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -26,11 +27,16 @@ type Key struct {
 	IsPart                bool
 }
 
+// NewKey returns the key of a whole object.
+func NewKey(version video.Version, index int, object manifest.Object) Key {
+	return Key{Version: version, Index: uint32(index), Length: object.Size, Checksum: object.Checksum}
+}
+
 // ReadFunc returns the verified bytes of a Key.
 type ReadFunc func() (*buffer.Buffer, error)
 
 // Outcome tells how Get obtained an object.
-type Outcome int
+type Outcome uint8
 
 // The outcomes.
 const (
@@ -82,6 +88,10 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 		}
 		return entry, Coalesced, err
 	}
+	if read == nil {
+		c.mutex.Unlock()
+		return nil, Miss, nil
+	}
 	own := &flight{deadline: deadline, done: make(chan struct{})}
 	c.flights[key] = own
 	c.mutex.Unlock()
@@ -89,6 +99,12 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 		return nil, Miss, ctx.Err()
 	}
 	return own.entry, Miss, own.err
+}
+
+// Join is Get without a read of its own. It returns nil unless the entry is cached, or a read in progress succeeds.
+func (c *Cache) Join(ctx context.Context, key Key, deadline time.Time) *Entry {
+	entry, _, _ := c.Get(ctx, key, deadline, nil)
+	return entry
 }
 
 // ReadUncached returns an entry of size bytes that is neither cached nor shared, but counts as in transit.

@@ -7,14 +7,19 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-// Unwrap returns the *Conn that connection is, or is a TLS layer on, or nil.
+// Unwrap returns the *Conn that connection is, embeds, or is a TLS layer on, or nil.
 func Unwrap(connection net.Conn) *Conn {
 	if secure, found := connection.(*tls.Conn); found {
 		connection = secure.NetConn()
 	}
-	unwrapped, _ := connection.(*Conn)
-	return unwrapped
+	if wrapper, found := connection.(interface{ getConn() *Conn }); found {
+		return wrapper.getConn()
+	}
+	return nil
 }
+
+// getConn is promoted to the types that embed a *Conn.
+func (c *Conn) getConn() *Conn { return c }
 
 // Sink consumes all of pieces, whose elements it may modify, or fails.
 type Sink func(pieces [][]byte) error

@@ -1,0 +1,63 @@
+package playback
+
+import (
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+// selectDelegate returns the gateway that is to read slice in place of this one, or nil. A body is either
+// read there in full, or relayed in full.
+func (s *streamRequest) selectDelegate(slice manifest.Slice, hasAudio bool) *forwarding.Delegate {
+	if !s.isForwarded {
+		return nil
+	}
+	delegate := forwarding.GetDelegate(s.request.Context())
+	if delegate == nil || delegate.HasRead() {
+		return delegate
+	}
+	isStartOfSegment := s.resource.Kind == hls.KindSegment && !s.hasSentSlice && s.body.GetSize() == 0 && len(s.request.Header["If-Match"]) == 0
+	// The stream's other requests find the rest of an object only in this gateway's cache.
+	isMostOfObject := 2*slice.Length > int(s.object.Length)
+	if !isStartOfSegment || !isMostOfObject || hasAudio && s.server.Cache.IsPinnedOrReading(s.object) {
+		return nil
+	}
+	return delegate
+}
+
+// delegatePairedSlice has the audio of the object returned, and pins it. A concurrent request for it shares the read.
+func (s *streamRequest) delegatePairedSlice(delegate *forwarding.Delegate, slice manifest.Slice, audio segmentcache.Key) error {
+	s.isPaired = true
+	hasDelegated := false
+	entry, _, err := s.server.Cache.Get(s.request.Context(), audio, s.timing.Deadline, func() (*buffer.Buffer, error) {
+		hasDelegated = true
+		returned, err := s.delegateSlice(delegate, slice, audio)
+		return buffer.Copy(returned), err
+	})
+	if err == nil {
+		s.pinOther(s.object, audio, entry)
+		entry.Release()
+	}
+	if !hasDelegated {
+		_, err = s.delegateSlice(delegate, slice, segmentcache.Key{})
+	}
+	return err
+}
+
+// delegateSlice appends a slice whose bytes only the delegate has, and returns those of the part returned.
+func (s *streamRequest) delegateSlice(delegate *forwarding.Delegate, slice manifest.Slice, returned segmentcache.Key) ([]byte, error) {
+	layout, priority := s.version.Layout, s.newReadPriority(slice.Object)
+	result, err := delegate.Read(s.request.Context(), forwarding.ReadOrder{
+		Assignment: s.server.Reader.NewAssignment(s.version.GetPlacement(), layout, slice.Object, priority),
+		Offset:     slice.Offset, Length: slice.Length, ReturnedOffset: int(returned.Offset), ReturnedLength: int(returned.Length),
+	})
+	layout.ImportWindow(priority.Sequence.ReaderID, result.Window)
+	if s.work = result.Work; err != nil {
+		return nil, err
+	}
+	s.body.AppendAbsent(slice.Length)
+	s.server.metrics.cacheOutcomes[min(result.Outcome, segmentcache.Hit)].Inc()
+	return result.Returned, nil
+}
