@@ -107,6 +107,7 @@ type gateway struct {
 	nodeWatcher *registry.NodeWatcher
 	planTime    atomic.Pointer[time.Time] // of the arrival of plan
 	fence       membership.Fence
+	outage      outageState
 
 	markers *markers.Writer
 
@@ -176,7 +177,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.versions.Takedowns.PollMarkers(ctx, process.Client, g.listRegisteredNodes)
+		g.pollMarkers(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -250,6 +251,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Admin:          &adminapi.Server{Node: process, Catalog: store, Nodes: g.registry, Fence: &g.fence, Reader: g.reader, Videos: g.videos},
 		AddRebuildGate: g.addRebuildGate, WaitForClock: g.waitForClock, ReadClock: g.readClock,
 	}
+	g.prepareOutages(limits.versions, registerer)
 	return g
 }
 
