@@ -1091,8 +1091,10 @@ components:
             flash_bytes: {type: integer, format: int64, description: The bytes that are assigned to flash.}
             flash_pending_bytes: {type: integer, format: int64, description: The part that is being copied there.}
             flash_deferred_bytes: {type: integer, format: int64, description: The part that waits for the daily write limit or for another attempt.}
+            memory_bytes: {type: integer, format: int64, description: The assigned bytes that are in the storage nodes' memory.}
+            memory_pending_bytes: {type: integer, format: int64, description: The assigned bytes that are being read into it.}
             progress: {$ref: "#/components/schemas/Progress"}
-            converged: {type: boolean, description: "The replicas and the flash match the ranking except for flash_deferred_bytes, and loaded view counts are saved."}
+            converged: {type: boolean, description: "The replicas, the memory and the flash match the ranking except for flash_deferred_bytes, and loaded view counts are saved."}
             detail: {type: string, description: Why no replicas are being created.}
         garbage:
           type: object

@@ -34,9 +34,12 @@ type ReplicaStatus struct {
 	FlashBytes         int64 `json:"flash_bytes"`
 	FlashPendingBytes  int64 `json:"flash_pending_bytes"`
 	FlashDeferredBytes int64 `json:"flash_deferred_bytes"`
+	// MemoryBytes of the replicas are assigned to the storage nodes' memory and resident. MemoryPendingBytes are being read into it.
+	MemoryBytes        int64 `json:"memory_bytes"`
+	MemoryPendingBytes int64 `json:"memory_pending_bytes"`
 	// Progress counts replicas, except that Pending counts the videos that wait for a change.
 	Progress Progress `json:"progress"`
-	// Converged means that the replicas and the flash match the ranking except for FlashDeferredBytes, and that loaded view counts are saved.
+	// Converged means that the replicas, the memory and the flash match the ranking except for FlashDeferredBytes, and that loaded view counts are saved.
 	Converged bool `json:"converged"`
 	// Detail says why no replicas are being created, if that is so.
 	Detail string `json:"detail,omitempty"`

@@ -238,7 +238,10 @@ func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View, covered
 // It must follow the pass, which has copied the remaining markers of the writes that these nodes had stored.
 func (r *Rebuilder) retireAbsentNodes(view *health.View, covered *coverage) {
 	retireNode := func(id video.NodeID, name string, isLost bool) {
-		covered.retired[id] = cluster.RetiredNode{Name: name, Incarnation: r.Catalog.Fence.Incarnation, RetiredAt: r.Catalog.Now().Unix(), IsLost: isLost, MayAnswer: isLost}
+		covered.retired[id] = cluster.RetiredNode{
+			Name: name, Incarnation: r.Catalog.Fence.Incarnation, RetiredAt: r.Catalog.Now().Unix(), IsLost: isLost, MayAnswer: isLost,
+			MayFormQuorum: isLost && covered.answeredCount <= markers.MaxUnreadNodes,
+		}
 		delete(covered.expected, id)
 	}
 	for _, server := range view.Registered {

@@ -43,7 +43,7 @@ func (s *markerSender) add(ctx context.Context, targets []video.NodeID, added []
 
 func (s *markerSender) flush(ctx context.Context) {
 	failures := forEachNode(s.buffered, func(id video.NodeID, buffered []video.Marker) error {
-		_, err := health.Call(ctx, s.fleet, id, s.timeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered, Incarnation: new(s.fleet.GetFence().Incarnation), IsRepeated: !s.hasNewRemovals})
+		_, err := health.Call(ctx, s.fleet, id, s.timeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered, Incarnation: new(s.fleet.GetFence().Incarnation), IsRepeated: !s.hasNewRemovals, Revision: new(int64)})
 		return err
 	})
 	for id, failure := range failures {

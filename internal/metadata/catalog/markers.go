@@ -36,6 +36,8 @@ type MarkerBatch struct {
 	// Incarnation is that in which a client's write began, or nil.
 	Incarnation *uint64              `cbor:"-"`
 	RosterLimit registry.RosterLimit `cbor:"-"`
+	// Revision is that of the pending write's commit, or 0 for markers that repeat the state.
+	Revision int64 `cbor:"-"`
 	// RebuiltIncarnation, unless nil, receives a cluster.Roster.RebuiltIncarnation that every later rebuild finds.
 	RebuiltIncarnation *uint64 `cbor:"-"`
 	// HasHomeQuorum, unless nil, receives whether the Homes alone have stored enough markers for a rebuild.

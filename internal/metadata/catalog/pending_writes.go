@@ -227,8 +227,9 @@ func (s *shard) decodeBatches(ctx context.Context, entries []*mvccpb.KeyValue) (
 			}
 			batch = MarkerBatch{VideoID: state.ID, Markers: state.listWitnessMarkers()}
 		}
+		batch.Revision = entry.ModRevision
 		if last := len(batches) - 1; last >= 0 && len(batches[last].Homes)+len(batch.Homes) == 0 {
-			batches[last].Markers = append(batches[last].Markers, batch.Markers...)
+			batches[last].Markers, batches[last].Revision = append(batches[last].Markers, batch.Markers...), batch.Revision
 		} else {
 			batches = append(batches, batch)
 		}
