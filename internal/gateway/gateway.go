@@ -145,6 +145,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	process.Server.ConnContext = response.AddConnection
 	g.forwarder.Handle(process.Mux, process.Ready.Load, g.playback.ServeForwarded)
+	g.forwarder.ServeReads(process, g.reader)
 	control.PollGateway.Handle(process.Mux, g.handlePoll)
 	control.NotifyGateway.Handle(process.Mux, g.handleNotification)
 
