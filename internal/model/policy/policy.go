@@ -36,6 +36,7 @@ type Policy struct {
 	Hedging        bool
 	PauseDetection bool
 	Admission      bool
+	Shedding       bool // admitted streams give up buffer and bitrate under overload
 }
 
 var policies = map[string]Policy{
@@ -46,7 +47,7 @@ var policies = map[string]Policy{
 	"model":        {Prices: true, Placement: true, Moves: true},
 	"full": {
 		Prices: true, Placement: true, Moves: true, ExtraCopies: true, Replicas: true,
-		Feedback: true, Deadlines: true, Windows: true, Hedging: true, PauseDetection: true, Admission: true,
+		Feedback: true, Deadlines: true, Windows: true, Hedging: true, PauseDetection: true, Admission: true, Shedding: true,
 	},
 }
 
@@ -63,7 +64,7 @@ func Parse(text string) (Policy, error) {
 		"prices": &policy.Prices, "placement": &policy.Placement, "moves": &policy.Moves,
 		"extra-copies": &policy.ExtraCopies, "feedback": &policy.Feedback, "deadlines": &policy.Deadlines,
 		"windows": &policy.Windows, "hedging": &policy.Hedging, "pause-detection": &policy.PauseDetection, "admission": &policy.Admission,
-		"replicas": &policy.Replicas,
+		"replicas": &policy.Replicas, "shedding": &policy.Shedding,
 	}
 	for _, term := range terms[1:] {
 		name, disabled := strings.CutPrefix(term, "no-")

@@ -1,0 +1,46 @@
+package model
+
+import "time"
+
+// ProbeDuration is the time that a player has to lower its rung in a probe.
+const ProbeDuration = 32 * time.Second
+
+// SheddingPlan tells gateways how much load to shed. The zero value sheds and probes nothing.
+type SheddingPlan struct {
+	// DefersFilling keeps players from extending a long buffer.
+	DefersFilling bool `cbor:",omitempty"`
+	// MaxBitrate is the highest rung, in bit/s, that players should choose. 0 means no limit.
+	MaxBitrate float64 `cbor:",omitempty"`
+	// ProbeShare is the fraction of the ladders' streams that should be in a probe at any time.
+	ProbeShare float64 `cbor:",omitempty"`
+}
+
+// SheddingReport is what a gateway observed since its previous report.
+type SheddingReport struct {
+	// Operations and Bytes are the disk work of all segments. SheddableBytes is the part of Bytes that the
+	// lowest rungs would save, for the streams that a signal reaches.
+	Operations, Bytes, SheddableBytes float64
+	// LadderSeconds is the video that those streams requested, and LadderBits its size.
+	LadderSeconds, LadderBits float64
+	// Probes were signaled to leave their rung. Controls were observed in the same way, without a signal.
+	Probes, Controls ProbeCounts
+}
+
+// ProbeCounts counts the streams that were observed for ProbeDuration, and those of them that chose a lower rung.
+type ProbeCounts struct{ Total, Lowered float64 }
+
+// Add adds factor times other.
+func (c *ProbeCounts) Add(other ProbeCounts, factor float64) {
+	c.Total, c.Lowered = c.Total+factor*other.Total, c.Lowered+factor*other.Lowered
+}
+
+// SheddingStatus is the state of shedding, for operators.
+type SheddingStatus struct {
+	SheddingPlan
+	// AdaptiveShare is a lower confidence bound on the fraction of the ladders' players that follow a signal.
+	AdaptiveShare float64
+	// SheddableShare is the fraction of the disk time that those players' lowest rungs would save.
+	SheddableShare float64
+	// Reserve is the fraction of its limit that admission keeps free now.
+	Reserve float64
+}
