@@ -6,15 +6,32 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 	"github.com/sovira/vodstore/internal/storage/rangecache"
 )
 
 // cachePurgeInterval bounds how long the ranges of a deleted copy occupy a cache. They are never served.
 const cachePurgeInterval = time.Minute
 
-// maintainCaches runs the flash devices and evicts deleted copies until ctx ends.
+// memoryCache is the assignableCache in the memory that windows leave free.
+type memoryCache struct{ *rangecache.Memory }
+
+func (m memoryCache) takeAssignableBytes() int64 {
+	return int64(replica.AssignedMemoryFraction * float64(m.TakeLowestLimit()))
+}
+
+func (m memoryCache) canStore(int64) bool { return true }
+
+func (m memoryCache) storeChunk(_ context.Context, chunk fragmentstore.Range, data []byte) error {
+	m.Offer(chunk.Key, chunk.Offset, data)
+	return nil
+}
+
+// maintainCaches fills the memory, runs the flash devices and evicts deleted copies until ctx ends.
 func (s *server) maintainCaches(ctx context.Context) {
+	go s.fillTier(ctx, &s.memoryTier)
 	var devices sync.WaitGroup
 	for _, device := range s.flashDevices {
 		devices.Go(func() { s.maintainFlash(ctx, device) })

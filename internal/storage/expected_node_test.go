@@ -25,7 +25,7 @@ func TestNodeRefusesCallsForAnotherNode(t *testing.T) {
 	assertChecksNodeID(t, target, control.VerifyCopy)
 	assertChecksNodeID(t, target, control.GetInventory)
 	assertChecksNodeID(t, target, control.ListUnavailableCopies)
-	assertChecksNodeID(t, target, control.ListAssignedCopies)
+	assertChecksNodeID(t, target, control.ListAssignedRanges)
 	assertChecksNodeID(t, target, control.WriteMarkers)
 	assertChecksNodeID(t, target, control.ListMarkers)
 	assertChecksNodeID(t, target, control.WriteRoster)

@@ -32,19 +32,42 @@ const (
 
 // flashDevice is one flash directory. Its failures cost only disk reads.
 type flashDevice struct {
+	cacheTier
 	directory  string
 	queue      *diskqueue.Queue
 	writeSlots *semaphore.Weighted
 	cache      atomic.Pointer[rangecache.Flash] // nil while the directory is not open
-	assignment atomic.Pointer[flashAssignment]
 	// writeErrors makes maintainFlash open the directory again.
 	writeErrors chan error
 }
 
-func newFlashDevices(directories []string) (devices []*flashDevice) {
+// openFlash is the assignableCache of a device whose directory is open.
+type openFlash struct {
+	*rangecache.Flash
+	device *flashDevice
+	server *server
+}
+
+func (f openFlash) takeAssignableBytes() int64    { return f.GetCapacityBytes() }
+func (f openFlash) canStore(byteCount int64) bool { return f.HasWriteBudget(byteCount) }
+
+func (f openFlash) storeChunk(ctx context.Context, chunk fragmentstore.Range, data []byte) error {
+	if write, byteCount := f.Offer(chunk.Key, chunk.Offset, data); write != nil {
+		return f.server.writeToFlash(ctx, f.device, write, byteCount)
+	}
+	return nil
+}
+
+func (s *server) newFlashDevices(directories []string) (devices []*flashDevice) {
 	for _, directory := range directories {
 		device := &flashDevice{directory: directory, queue: diskqueue.New(1, 0), writeSlots: semaphore.NewWeighted(maxFlashWrites), writeErrors: make(chan error, 1)}
 		device.queue.Sleep = nonblock.Sleep
+		device.getCache = func() assignableCache {
+			if cache := device.cache.Load(); cache != nil {
+				return openFlash{cache, device, s}
+			}
+			return nil
+		}
 		devices = append(devices, device)
 	}
 	return devices
@@ -146,7 +169,7 @@ func (f *flashRead) Complete() {
 // and when it has been replaced or emptied.
 func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
 	go wait.Repeat(ctx, measureInterval, device.queue.Measure)
-	go s.fillFlash(ctx, device)
+	go s.fillTier(ctx, &device.cacheTier)
 	for ctx.Err() == nil {
 		cache, err := rangecache.OpenFlash(device.directory, int64(s.config.FlashBytes))
 		if err == nil {

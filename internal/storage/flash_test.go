@@ -89,3 +89,9 @@ func TestNodeServesWithoutAUsableFlashDirectory(t *testing.T) {
 	require.Positive(t, target.playClip(t))
 	require.Zero(t, target.getStatus(t).CacheBytes)
 }
+
+func TestDefaultCacheLeavesMemoryForTheRestOfTheNode(t *testing.T) {
+	for memoryGiB, expectedGiB := range map[int64]int64{2: 1, 8: 4, 12: 8, 32: 24, 256: 192} {
+		require.Equal(t, expectedGiB<<30, computeDefaultCacheBytes(memoryGiB<<30), "%d GiB", memoryGiB)
+	}
+}

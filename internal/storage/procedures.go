@@ -21,8 +21,8 @@ const maxReportedDamage = 256
 func (s *server) handleProcedures() {
 	handleProcedure(s, control.PollStorage, s.reportStatus)
 	handleProcedure(s, control.PullCopy, s.pullCopy)
-	handleProcedure(s, control.AssignFlash, s.assignFlash)
-	handleProcedure(s, control.ListAssignedCopies, s.listAssignedCopies)
+	handleProcedure(s, control.AssignCaches, s.assignCaches)
+	handleProcedure(s, control.ListAssignedRanges, s.listAssignedRanges)
 	handleProcedure(s, control.ListRuns, s.listRuns)
 	handleProcedure(s, control.DeleteCopies, s.deleteCopies)
 	handleProcedure(s, control.GetInventory, s.getInventory)
@@ -111,7 +111,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 	if s.queue.AllowsMemory() {
 		status.CacheBytes, status.MemoryBytes = status.FlashBytes+windows.FreeBytes, windows.HeldBytes+windows.FreeBytes
 	}
-	status.FlashPendingBytes, status.FlashDeferredBytes = s.sumUncachedFlashBytes()
+	s.describeAssignments(status)
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
-	"github.com/sovira/vodstore/internal/storage/rangecache"
 )
 
 // addReplica replaces the film's extra copies by a read replica of two ranges on a new node.
@@ -33,6 +32,17 @@ func (c *windowCluster) addReplica(t *testing.T, name string, cacheBytes bytesiz
 	c.film = &testVideo{Placement: video.Placement{Record: c.film.Record, Extras: []video.Copy{replica}}, layout: fetch.NewLayout(c.film.layout.Manifest, c.film.layout.Encoded), blocks: c.film.blocks}
 	holder.injectPhysicalDisk(t)
 	return holder, replica
+}
+
+func (n *testNode) assignWholeFile(t *testing.T, key video.CopyKey) video.ByteRange {
+	size, _ := n.store.GetFileSize(key)
+	ranges := []video.ByteRange{{Key: key, End: size}}
+	_, err := call(t.Context(), n, control.AssignCaches, control.CacheAssignment{Fence: n.fence, Ranges: ranges})
+	require.NoError(t, err)
+	assigned, err := call(t.Context(), n, control.ListAssignedRanges, control.RangeQuery{})
+	require.NoError(t, err)
+	require.Equal(t, ranges, assigned.Ranges)
+	return ranges[0]
 }
 
 func TestReadReplica(t *testing.T) {
@@ -61,38 +71,45 @@ func TestReadReplica(t *testing.T) {
 	t.Run("is read from flash once assigned", func(t *testing.T) {
 		holder, replica := c.addReplica(t, "flash", 0)
 		require.Eventually(t, func() bool { return holder.getStatus(t).FlashBytes > 0 }, testTimeout, pollInterval)
-		_, err := call(t.Context(), holder, control.AssignFlash, control.FlashAssignment{Fence: holder.fence, Keys: []video.CopyKey{replica.Key(c.film.Version)}})
-		require.NoError(t, err)
-		assigned, err := call(t.Context(), holder, control.ListAssignedCopies, control.Empty{})
-		require.NoError(t, err)
-		require.True(t, assigned.Contains(replica.Key(c.film.Version)))
+		holder.assignWholeFile(t, replica.Key(c.film.Version))
 		require.Eventually(t, func() bool { return holder.getStatus(t).FlashPendingBytes == 0 }, testTimeout, pollInterval)
 		require.Less(t, playReplica(t, holder, replica), fragmentOperationCount/4)
 		require.Equal(t, calibrationOperationCount, holder.countOperations(diskqueue.Foreground))
+	})
+	t.Run("is read from memory once assigned", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "memory", 1<<20)
+		assigned := holder.assignWholeFile(t, replica.Key(c.film.Version))
+		require.Eventually(t, func() bool { return holder.getStatus(t).AssignedMemoryBytes == assigned.End }, testTimeout, pollInterval)
+		resident, err := call(t.Context(), holder, control.ListAssignedRanges, control.RangeQuery{IsInMemory: true})
+		require.NoError(t, err)
+		require.Equal(t, []video.ByteRange{assigned}, resident.Ranges)
+		require.Less(t, playReplica(t, holder, replica), fragmentOperationCount/4)
+		require.Equal(t, calibrationOperationCount, holder.countOperations(diskqueue.Foreground))
+		require.Zero(t, holder.getStatus(t).ServedFlashBytes)
 	})
 	t.Run("waits for the write limit of flash, and fills a replaced device", func(t *testing.T) {
 		holder, replica := c.addReplica(t, "replaced", 0)
 		device := holder.flashDevices[0]
 		require.Eventually(t, func() bool { return device.cache.Load() != nil }, testTimeout, pollInterval)
-		cache, other := device.cache.Load(), rangecache.WholeCopy{Bytes: 1}
-		for cache.PinCopies([]rangecache.WholeCopy{other}); cache.HasWriteBudget(1); {
+		cache, other := device.cache.Load(), video.ByteRange{End: 1 << 16}
+		for cache.PinRanges([]video.ByteRange{other}, cache.GetCapacityBytes()); cache.HasWriteBudget(1); {
 			cache.Offer(other.Key, 0, make([]byte, 1<<16))
 		}
-		key := replica.Key(c.film.Version)
-		size, _ := holder.store.GetFileSize(key)
-		_, err := call(t.Context(), holder, control.AssignFlash, control.FlashAssignment{Fence: holder.fence, Keys: []video.CopyKey{key}})
-		require.NoError(t, err)
+		assigned := holder.assignWholeFile(t, replica.Key(c.film.Version))
 		waitForDeferredBytes := func(expected int64) {
 			require.Eventually(t, func() bool {
 				status := holder.getStatus(t)
 				return status.FlashPendingBytes == 0 && status.FlashDeferredBytes == expected
 			}, testTimeout, pollInterval)
 		}
-		waitForDeferredBytes(size)
+		waitForDeferredBytes(assigned.End)
 
 		require.NoError(t, os.Rename(device.directory, filepath.Join(t.TempDir(), "removed")))
+		require.Eventually(t, func() bool {
+			replacement := device.getCache()
+			return replacement != nil && holder.isCached(replacement, assigned)
+		}, testTimeout, pollInterval)
 		waitForDeferredBytes(0)
-		require.True(t, isCached(device.cache.Load(), rangecache.WholeCopy{Key: key, Bytes: size}))
 	})
 	t.Run("is not served when corrupt", func(t *testing.T) {
 		holder, replica := c.addReplica(t, "corrupt", 1<<20)

@@ -51,7 +51,7 @@ type Config struct {
 	ScrubRate      bytesize.Size `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
 	MaxOpenFiles   int           `help:"Most fragment files to keep open for reads (default: half of the limit on open files, and at most one for each 16 KiB of memory)."`
 	// StorageCacheBytes is nil for the default. Read it with GetCacheBytes.
-	StorageCacheBytes *bytesize.Size `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: half of the memory)."`
+	StorageCacheBytes *bytesize.Size `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: three quarters of the memory, and down to half below 16 GiB)."`
 	FlashDir          []string       `type:"path" help:"Directory on flash that caches the most played ranges of the hard disks. Repeat it, once for each device."`
 	FlashBytes        bytesize.Size  `help:"Capacity of each flash directory, and limit on its writes in a day (default: 90% of its free space)."`
 }
@@ -62,7 +62,13 @@ func (c *Config) GetCacheBytes() (int64, error) {
 		return int64(*c.StorageCacheBytes), nil
 	}
 	memoryBytes, err := machine.GetMemoryBytes()
-	return memoryBytes / 2, err
+	return computeDefaultCacheBytes(memoryBytes), err
+}
+
+// computeDefaultCacheBytes leaves a quarter of the memory for open files, indexes and buffers, and more on a small machine.
+func computeDefaultCacheBytes(memoryBytes int64) int64 {
+	const minRemainingBytes = 4 << 30
+	return max(memoryBytes/2, min(memoryBytes/4*3, memoryBytes-minRemainingBytes))
 }
 
 func (c *Config) getMaxOpenFiles() (int, error) {
@@ -92,6 +98,7 @@ type server struct {
 	config       Config
 	queue        *diskqueue.Queue
 	windows      *readahead.Reader
+	memoryTier   cacheTier
 	flashDevices []*flashDevice
 	peers        *fetch.Reader
 	metrics      metrics
@@ -143,13 +150,14 @@ func newServer(config Config) (*server, error) {
 		config:       config,
 		queue:        diskqueue.New(len(config.DataDir), config.DiskChannels),
 		peers:        fetch.NewReader(fetch.Config{Credentials: process.Credentials, Policy: fullPolicy, Lazy: true}),
-		flashDevices: newFlashDevices(config.FlashDir),
 		uploadSlots:  semaphore.NewWeighted(maxUploads),
 		uploadMemory: semaphore.NewWeighted(uploadMemoryBytes),
 		pullSlots:    semaphore.NewWeighted(maxPulls),
 	}
 	s.queue.Sleep = nonblock.Sleep
 	s.windows = s.newWindowReader(cacheBytes)
+	s.memoryTier.getCache = func() assignableCache { return memoryCache{s.windows.Cache} }
+	s.flashDevices = s.newFlashDevices(config.FlashDir)
 	s.registerMetrics()
 	s.handleProcedures()
 	s.handleMarkerProcedures()

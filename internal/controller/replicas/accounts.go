@@ -1,13 +1,11 @@
 package replicas
 
 import (
-	"maps"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model"
 )
 
 // accounts tracks the usage of the replicas between passes. It is safe for concurrent use.
@@ -29,11 +27,8 @@ func (a *accounts) finishScan(scanned usageTable) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.used = scanned
-	for _, table := range []usageTable{a.pending, a.sinceScan} {
-		for node, added := range table.nodes {
-			a.used.addUsage(node, added, 1)
-		}
-	}
+	a.used.addTable(a.pending)
+	a.used.addTable(a.sinceScan)
 }
 
 // getCommitted returns the usage without the pending replicas.
@@ -46,17 +41,17 @@ func (a *accounts) getCommitted() nodeUsage {
 func (a *accounts) copyUsage() usageTable {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return usageTable{maps.Clone(a.used.nodes), a.used.total}
+	return a.used.clone()
 }
 
 // reserveNode returns the node for next, which must be passed to endReservation, or 0 if there is no room.
-func (a *accounts) reserveNode(view *health.View, typicalDisk model.Disk, placement *video.Placement, next addition, added nodeUsage, budgetBytes int64) video.NodeID {
+func (a *accounts) reserveNode(view *health.View, fleet *fleetSummary, placement *video.Placement, next addition, added replicaUsage, budgetBytes int64) video.NodeID {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if addedBytes := next.countAddedBytes(placement); addedBytes > 0 && a.used.total.bytes+addedBytes > budgetBytes {
 		return 0
 	}
-	node := nodeChooser{view, typicalDisk, &a.used, &a.pending, a.random}.chooseNode(placement, next.target, added)
+	node := nodeChooser{view, fleet, &a.used, &a.pending, a.random}.chooseNode(placement, next.target, added)
 	if node != 0 {
 		a.addReservation(node, added)
 	}
@@ -64,7 +59,7 @@ func (a *accounts) reserveNode(view *health.View, typicalDisk model.Disk, placem
 }
 
 // reserveMove is reserveNode for the target of a move. It reports whether the move improves the balance.
-func (a *accounts) reserveMove(capacities capacityTable, next move, moved nodeUsage) bool {
+func (a *accounts) reserveMove(capacities capacityTable, next move, moved replicaUsage) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isUseful := capacities.improvesBalance(&a.used, next.stored.Node, next.target, moved)
@@ -75,12 +70,12 @@ func (a *accounts) reserveMove(capacities capacityTable, next move, moved nodeUs
 }
 
 // addReservation requires the mutex.
-func (a *accounts) addReservation(node video.NodeID, added nodeUsage) {
+func (a *accounts) addReservation(node video.NodeID, added replicaUsage) {
 	a.used.addUsage(node, added, 1)
 	a.pending.addUsage(node, added, 1)
 }
 
-func (a *accounts) endReservation(node video.NodeID, added nodeUsage, isCommitted bool) {
+func (a *accounts) endReservation(node video.NodeID, added replicaUsage, isCommitted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.pending.addUsage(node, added, -1); isCommitted {
@@ -90,7 +85,7 @@ func (a *accounts) endReservation(node video.NodeID, added nodeUsage, isCommitte
 	}
 }
 
-func (a *accounts) recordRemoval(node video.NodeID, removed nodeUsage) {
+func (a *accounts) recordRemoval(node video.NodeID, removed replicaUsage) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.used.addUsage(node, removed, -1)

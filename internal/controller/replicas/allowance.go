@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
 const (
@@ -17,13 +17,6 @@ const (
 	filledFraction = 0.97
 )
 
-// estimateCopySeconds returns the disk time for creating replicas. Each byte is read and written, and the
-// positionings between windows count as a third transfer. The others are for the manifest, headers, syncs and a deletion.
-func estimateCopySeconds(disk model.Disk, created nodeUsage) float64 {
-	const transferCount, positioningCount = 3, 16
-	return transferCount*float64(created.bytes)*disk.SecondsPerByte + positioningCount*float64(created.count)*disk.Positioning.Mean()
-}
-
 // allowance is a token bucket of disk time, in units of its size. The zero value is full. It is safe for concurrent use.
 type allowance struct {
 	mutex sync.Mutex
@@ -33,7 +26,7 @@ type allowance struct {
 
 // convertToAllowance returns the part of a full allowance that creating the replicas takes.
 func (f *fleetSummary) convertToAllowance(created nodeUsage) float64 {
-	return estimateCopySeconds(f.disk, created) / (allowanceFraction * allowancePeriod.Seconds() * float64(max(f.diskCount, 1)))
+	return replica.EstimateCopySeconds(f.disk, created.count, created.bytes) / (allowanceFraction * allowancePeriod.Seconds() * float64(max(f.diskCount, 1)))
 }
 
 func (a *allowance) exceeds(reserve float64) bool {

@@ -31,11 +31,11 @@ func newPlacedLibrary(nodeCount int, flashBytes int64) placedLibrary {
 		server.Status.FlashBytes = flashBytes
 	}
 	l.setZipfViews()
-	l.flashThreshold = l.sumTotals().flashScores.findThreshold(oldNodeCount * flashBytes)
+	l.cacheThreshold = l.sumTotals().cacheScores.findThreshold(oldNodeCount * flashBytes)
 	l.runPass(0.05)
 	oldNodes := &health.View{Registered: l.view.Registered[:oldNodeCount]}
-	l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used nodeUsage) {
-		stored.Node = placed.reserveNode(oldNodes, hardDisk, placement, addition{target: *stored}, used, math.MaxInt64)
+	l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used replicaUsage) {
+		stored.Node = placed.reserveNode(oldNodes, hardDisks, placement, addition{target: *stored}, used, math.MaxInt64)
 		placed.endReservation(stored.Node, used, true)
 	})
 	// Tasks run in the order of popularity, and scans do not.
@@ -43,33 +43,36 @@ func newPlacedLibrary(nodeCount int, flashBytes int64) placedLibrary {
 	return l
 }
 
-func (l placedLibrary) visitReplicas(visit func(*video.Placement, *video.Copy, nodeUsage)) {
+func (l placedLibrary) visitReplicas(visit func(*video.Placement, *video.Copy, replicaUsage)) {
 	for _, version := range l.versions {
 		for copyIndex, stored := range version.Extras {
-			visit(version.Placement, &version.Extras[copyIndex], version.estimateNodeUsage(&l.ranking, stored))
+			visit(version.Placement, &version.Extras[copyIndex], version.estimateUsage(&l.ranking, stored))
 		}
 	}
 }
 
 func (l placedLibrary) sumUsage() (total usageTable) {
-	l.visitReplicas(func(_ *video.Placement, stored *video.Copy, used nodeUsage) { total.addUsage(stored.Node, used, 1) })
+	l.visitReplicas(func(_ *video.Placement, stored *video.Copy, used replicaUsage) { total.addUsage(stored.Node, used, 1) })
 	return total
 }
 
 // applyMoves runs passes until one plans no move, once the view has lasted for age. It returns the moved share of the bytes.
 func (l placedLibrary) applyMoves(t *testing.T, age time.Duration) (movedShare float64) {
-	capacities := capacityTable{}.addSample(l.view, hardDisk, -math.Expm1(-float64(age)/float64(capacityTimeConstant)))
+	capacities := capacityTable{}.addSample(l.view, hardDisks, -math.Expm1(-float64(age)/float64(capacityTimeConstant)))
 	for passCount := 0; ; passCount++ {
 		require.Less(t, passCount, 10)
 		planner := newMovePlanner(l.view, capacities, l.sumUsage())
-		l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used nodeUsage) {
+		l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used replicaUsage) {
 			planner.considerReplica(placement, *stored, used)
-			if index := slices.IndexFunc(planner.moves, func(next move) bool { return next.stored == *stored }); index >= 0 {
-				stored.Node, movedShare = planner.moves[index].target, movedShare+float64(used.bytes)/float64(planner.used.total.bytes)
+		})
+		moves := planner.planMoves()
+		l.visitReplicas(func(_ *video.Placement, stored *video.Copy, used replicaUsage) {
+			if index := slices.IndexFunc(moves, func(next move) bool { return next.stored == *stored }); index >= 0 {
+				stored.Node, movedShare = moves[index].target, movedShare+float64(used.bytes)/float64(planner.used.total.bytes)
 				l.view.Get(stored.Node).Status.Disks[0].ReplicaBytes += used.bytes
 			}
 		})
-		if len(planner.moves) == 0 {
+		if len(moves) == 0 {
 			return movedShare
 		}
 	}
@@ -95,21 +98,21 @@ func TestRoundingDoesNotStopTheMovesOfEqualReplicas(t *testing.T) {
 	var used usageTable
 	view := newView(nodeCount)
 	for index := range video.NodeID(replicaCount) {
-		used.addUsage(1+index%(nodeCount-1), nodeUsage{count: 1, bytes: 1000, diskLoad: 1 + 1e-15}, 1)
+		used.addUsage(1+index%(nodeCount-1), replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1 + 1e-15}}, 1)
 	}
-	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisk, 0), used)
+	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisks, 0), used)
 	for index := range video.NodeID(replicaCount) {
-		planner.considerReplica(&video.Placement{}, video.Copy{Node: 1 + index%(nodeCount-1)}, nodeUsage{count: 1, bytes: 1000, diskLoad: 1})
+		planner.considerReplica(&video.Placement{}, video.Copy{Node: 1 + index%(nodeCount-1)}, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1}})
 	}
-	require.Len(t, planner.moves, replicaCount/nodeCount)
+	require.Len(t, planner.planMoves(), replicaCount/nodeCount)
 }
 
 func TestNewFlashIsFilled(t *testing.T) {
 	l := newPlacedLibrary(oldNodeCount+2, 1e9)
 	l.view.ByID[oldNodeCount+2].Status.FlashBytes = 0
 	l.applyMoves(t, 0)
-	require.InDelta(t, 1, l.getRelativeUse(oldNodeCount+1, flashSpace), 0.2)
-	require.Zero(t, l.getRelativeUse(oldNodeCount+2, flashSpace))
+	require.InDelta(t, 1, l.getRelativeUse(oldNodeCount+1, cacheSpace), 0.2)
+	require.Zero(t, l.getRelativeUse(oldNodeCount+2, cacheSpace))
 }
 
 func TestReplicasLeaveADiskOnlyIfItStaysSlow(t *testing.T) {

@@ -43,12 +43,12 @@ func BenchmarkDrift(b *testing.B) {
 			}
 			for _, part := range version.ranges {
 				seconds := viewRates[index] * part.Gain * float64(part.Bytes)
-				possibleSeconds, savedSeconds = possibleSeconds+seconds, savedSeconds+seconds*float64(countReplicas(version.Placement, part.Objects))
+				possibleSeconds, savedSeconds = possibleSeconds+seconds, savedSeconds+seconds*float64(countReplicas(version.Placement, part.Objects).primary)
 			}
 		}
 	}
 	diskCount := float64(l.sumTotals().storedBytes) / diskBytes
-	b.ReportMetric(100*estimateCopySeconds(hardDisk, written)/diskCount/(2*viewLifetime.Seconds()), "disk-time-%")
+	b.ReportMetric(100*replica.EstimateCopySeconds(hardDisk, written.count, written.bytes)/diskCount/(2*viewLifetime.Seconds()), "disk-time-%")
 	b.ReportMetric(100*float64(written.bytes)/(0.05*diskCount*diskBytes)/14, "bytes-%/day")
 	b.ReportMetric(100*float64(written.count)/float64(len(l.versions))/14, "files/100-videos/day")
 	b.ReportMetric(100*savedSeconds/possibleSeconds, "saving-%")

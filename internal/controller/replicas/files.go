@@ -10,21 +10,27 @@ import (
 // A file is rewritten to add ranges only if they raise its gain by minAddedGain.
 const minAddedGain = 0.1
 
-// listFiles returns the object sets of the replicas that the version should have.
-func (r *ranking) listFiles(placement *video.Placement, ranges []replica.Range, views float64) (files []video.ObjectSet) {
-	var selected [maxCopyCount][]replica.Range
+// listFiles returns the replicas that the version should have. They have no node, and their IDs tell only their kinds.
+func (r *ranking) listFiles(placement *video.Placement, ranges []replica.Range, views float64) (files []video.Copy) {
+	var selected [alternateIndex + 1][]replica.Range
 	r.visitCandidates(placement, ranges, views, func(next candidate) {
 		if next.score >= r.threshold {
 			selected[next.copyIndex] = append(selected[next.copyIndex], next.Range)
 		}
 	})
-	for _, copyRanges := range selected {
-		files = append(files, replica.GroupIntoFiles(copyRanges, placement.Runs, placement.Duration)...)
+	for copyIndex, copyRanges := range slices.Backward(selected[:]) { // Additions are made in reverse order, so the alternates are last.
+		for _, objects := range replica.GroupIntoFiles(copyRanges, placement.Runs, placement.Duration) {
+			file := video.Copy{Fragment: video.ReplicaFragment, Range: objects.GetBounds(), Objects: objects}
+			if copyIndex == alternateIndex {
+				file.ID = video.NewAlternateID()
+			}
+			files = append(files, file)
+		}
 	}
 	return files
 }
 
-// addition is a replica without a node and an ID. It supersedes replaced, unless that is the zero Copy.
+// addition is a result of listFiles. It supersedes replaced, unless that is the zero Copy.
 type addition struct{ target, replaced video.Copy }
 
 func (a addition) countAddedBytes(placement *video.Placement) int64 {
@@ -55,22 +61,21 @@ func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range
 	files := r.listFiles(placement, ranges, views)
 	var unmatched []video.Copy
 	for _, extra := range placement.Extras {
-		switch index := slices.Index(files, extra.Objects); {
+		switch index := slices.IndexFunc(files, func(file video.Copy) bool {
+			return file.Objects == extra.Objects && file.IsAlternate() == extra.IsAlternate()
+		}); {
 		case !extra.IsReplica():
 		case index >= 0:
-			files[index] = video.ObjectSet{}
+			files = slices.Delete(files, index, index+1)
 		default:
 			unmatched = append(unmatched, extra)
 		}
 	}
-	for _, objects := range files {
-		if objects == (video.ObjectSet{}) {
-			continue
-		}
-		next := addition{target: video.NewReplica(0, 0, slices.Collect(objects.Ranges())...)}
+	for _, file := range files {
+		next := addition{target: file}
 		var sharedGain float64
 		for _, held := range unmatched {
-			if gain := sumSharedGains(held, next.target, ranges); gain > sharedGain {
+			if gain := sumSharedGains(held, next.target, ranges); gain > sharedGain && held.IsAlternate() == file.IsAlternate() {
 				next.replaced, sharedGain = held, gain
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
 const (
@@ -11,18 +12,26 @@ const (
 	minSeekSeconds = 0.0007
 	// Idle disks allow tasksPerIdleDisk concurrent tasks each. From busyUtilization up, disksPerBusyTask disks share one.
 	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
-	maxConcurrentTasks                                  = 512
+	// While the space is being filled, disksPerViewedTask disks share a task for a video with views, however busy they are.
+	disksPerViewedTask = 8
+	// A move has one operation in progress, and waits for the catalog in between.
+	movesPerDisk, maxConcurrentMoves = 2, 4096
+	maxConcurrentTasks               = 512
 )
 
 // fleetSummary describes the storage nodes. The counts and the means are of those that are up.
 type fleetSummary struct {
 	nodeCount, diskCount int
 	lostNodeCount        int
-	// spaceBytes is the result of sumSpaceBytes.
-	spaceBytes             float64
-	hasNodeWithoutEviction bool
-	flashBytes             int64
-	utilization            float64
+	// spaceBytes and replicaBytes are the results of sumSpaceBytes.
+	spaceBytes, replicaBytes float64
+	hasNodeWithoutEviction   bool
+	// cacheBytes sums getCacheBytes over the cachingNodeCount nodes where it is positive.
+	flashBytes, cacheBytes int64
+	cachingNodeCount       int
+	// diskBytesPerSecond is the saved typical disk's, which seldom changes, or 0.
+	diskBytesPerSecond float64
+	utilization        float64
 	// hasRoom means that some node accepts replicas.
 	hasRoom bool
 	// disk averages the nodes that ask for windows, and prefersWindows means that most nodes do.
@@ -32,11 +41,21 @@ type fleetSummary struct {
 
 func countDisks(server *health.Server) int { return max(len(server.Status.Queues), 1) }
 
-func summarizeFleet(view *health.View) (fleet fleetSummary) {
+// getCacheBytes returns the size of the node's assignment to memory and flash.
+func (f *fleetSummary) getCacheBytes(server *health.Server) int64 {
+	return replica.ComputeCacheBytes(server.Status.FlashBytes, server.Status.MemoryBytes, float64(countDisks(server))*f.diskBytesPerSecond)
+}
+
+func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary) {
+	if savedDisk.SecondsPerByte > 0 {
+		fleet.diskBytesPerSecond = 1 / savedDisk.SecondsPerByte
+	}
 	var slowDisks []model.Disk
-	fleet.spaceBytes = sumSpaceBytes(view)
+	fleet.spaceBytes, fleet.replicaBytes = sumSpaceBytes(view)
 	for _, server := range view.Registered {
-		fleet.flashBytes += server.Status.FlashBytes
+		if cacheBytes := fleet.getCacheBytes(server); cacheBytes > 0 && server.Level != health.Lost {
+			fleet.flashBytes, fleet.cacheBytes, fleet.cachingNodeCount = fleet.flashBytes+server.Status.FlashBytes, fleet.cacheBytes+cacheBytes, fleet.cachingNodeCount+1
+		}
 		fleet.hasNodeWithoutEviction = fleet.hasNodeWithoutEviction || server.FormatLevel < evictionFormatLevel
 		if server.Level == health.Lost || server.IsLeaving() {
 			fleet.lostNodeCount++
@@ -71,6 +90,12 @@ func (f *fleetSummary) getIdleFraction(isRepairing bool) float64 {
 func (f *fleetSummary) getTaskLimit(idleFraction float64) float64 {
 	return min((1.0/disksPerBusyTask+tasksPerIdleDisk*idleFraction*idleFraction*idleFraction)*float64(max(f.diskCount, 1)), maxConcurrentTasks)
 }
+
+func (f *fleetSummary) getViewedTaskLimit() int {
+	return min(max(f.diskCount/disksPerViewedTask, 1), maxConcurrentTasks)
+}
+
+func (f *fleetSummary) getMoveLimit() int { return min(movesPerDisk*f.diskCount, maxConcurrentMoves) }
 
 // isReadable reports whether the homes can supply a replica. If not, existing ones may hold the only instance of an object.
 func isReadable(placement *video.Placement, view *health.View) bool {

@@ -1,5 +1,5 @@
-// Package replicas decides which ranges of which videos get read replicas, on which nodes, and which of
-// them stay on flash. See docs/replicas.md.
+// Package replicas decides which ranges of which videos get read replicas, on which nodes, and which parts
+// of them stay in memory and on flash. See docs/replicas.md.
 //
 // It is level-triggered. A pass finds the score at which the budget is spent from a sample of the catalog.
 // It then scans the catalog, and queues the versions that differ from that ranking and the replicas that
@@ -48,6 +48,7 @@ type fleetState struct {
 	// obstacle says why no replica may be created, or is empty.
 	obstacle     string
 	idleFraction float64
+	isRepairing  bool
 	capacities   capacityTable
 }
 
@@ -60,7 +61,7 @@ type Optimizer struct {
 	queue         *taskQueue
 	accounts      accounts
 	allowance     allowance
-	flash         flashAssignments
+	caches        cacheAssignments
 
 	fleet      atomic.Pointer[fleetState]
 	lastPass   atomic.Pointer[passResult]
@@ -68,13 +69,15 @@ type Optimizer struct {
 	// loadCount counts the calls of LoadViewCounts, of which savedLoadCount are saved.
 	loadCount, savedLoadCount atomic.Int64
 	saveFailureCount          atomic.Int64
+	// grantedLoadCount is the loadCount for which the allowance has been granted. Only runPass uses it.
+	grantedLoadCount int64
 }
 
 // New returns an Optimizer that does nothing until Run.
 func New(config Config) *Optimizer {
 	o := &Optimizer{config: config, scanner: config.Catalog, minSampleSize: minSampleSize, queue: newTaskQueue()}
 	o.accounts.random = rand.New(rand.NewPCG(rand.Uint64(), 0))
-	o.flash.byNode = map[video.NodeID]flashAssignment{}
+	o.caches.byNode = map[video.NodeID]cacheAssignment{}
 	o.fleet.Store(&fleetState{obstacle: "the saved view counts are being read"})
 	o.lastPass.Store(&passResult{ranking: &ranking{videoCount: 1}})
 	return o
@@ -88,8 +91,9 @@ func (o *Optimizer) GetStatus() api.ReplicaStatus {
 		Count: max(committed.count, 0), Bytes: max(committed.bytes, 0), BudgetBytes: last.ranking.budgetBytes,
 		Progress: o.config.Mover.GetReplicaProgress(waitingCount + o.queue.countMoves()), Detail: conditions.obstacle,
 	}
-	status.FlashBytes, status.FlashPendingBytes, status.FlashDeferredBytes = o.flash.sumBytes(o.config.Fleet.GetView())
-	status.Converged = last.taskCount == 0 && waitingCount+runningCount == 0 && status.FlashPendingBytes == 0 &&
+	cached := o.caches.sumProgress(o.config.Fleet.GetView())
+	status.FlashBytes, status.FlashPendingBytes, status.FlashDeferredBytes = cached.flashBytes, cached.flashPendingBytes, cached.flashDeferredBytes
+	status.Converged = !last.isPartial && last.taskCount == 0 && waitingCount+runningCount == 0 && cached.flashPendingBytes+cached.memoryPendingBytes == 0 &&
 		last.conditions == conditions && o.savedLoadCount.Load() == conditions.loadCount
 	return status
 }
@@ -100,7 +104,7 @@ func (o *Optimizer) Run(ctx context.Context) {
 	o.updateFleet()
 	var group sync.WaitGroup
 	group.Go(func() { wait.Repeat(ctx, loop.CheckInterval, o.updateFleet) })
-	for _, run := range []func(context.Context){o.runPasses, o.runTasks, o.runMoves, o.savePopularity, o.deliverFlashAssignments} {
+	for _, run := range []func(context.Context){o.runPasses, o.runTasks, o.runMoves, o.savePopularity, o.deliverAssignments} {
 		group.Go(func() { run(ctx) })
 	}
 	for shardIndex := range o.config.Catalog.ShardCount() {
@@ -111,12 +115,13 @@ func (o *Optimizer) Run(ctx context.Context) {
 
 func (o *Optimizer) updateFleet() {
 	view := o.config.Fleet.GetView()
-	next := &fleetState{fleetSummary: summarizeFleet(view)}
-	next.capacities = o.fleet.Load().capacities.addSample(view, next.disk, float64(loop.CheckInterval)/float64(capacityTimeConstant))
+	next := &fleetState{fleetSummary: summarizeFleet(view, o.popularity.getDisk())}
+	next.capacities = o.fleet.Load().capacities.addSample(view, &next.fleetSummary, float64(loop.CheckInterval)/float64(capacityTimeConstant))
 	if o.config.IsEnabled && next.isSeeking() {
 		o.popularity.setDisk(next.disk)
 	}
-	next.obstacle, next.idleFraction = o.findObstacle(&next.fleetSummary), next.getIdleFraction(o.config.IsRepairing())
+	next.isRepairing = o.config.IsRepairing()
+	next.obstacle, next.idleFraction = o.findObstacle(&next.fleetSummary), next.getIdleFraction(next.isRepairing)
 	o.fleet.Store(next)
 	o.allowance.addTime(loop.CheckInterval)
 }

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -26,10 +27,6 @@ type assessedVersion struct {
 // assessVersion reuses the memory of ranges.
 func (o *Optimizer) assessVersion(ranked *ranking, placement *video.Placement, ranges []replica.Range) assessedVersion {
 	return assessedVersion{placement, ranked.listRanges(ranges, placement), o.popularity.estimateViews(&placement.Record, ranked.videoCount)}
-}
-
-func (v assessedVersion) estimateNodeUsage(ranked *ranking, stored video.Copy) nodeUsage {
-	return ranked.convertUsage(estimateUsage(v.Placement, v.ranges, v.views, stored))
 }
 
 // replaceExtras returns a copy, since the mover's observers share the placement.
@@ -85,7 +82,7 @@ func (f *taskFinder) considerVersion(version assessedVersion) {
 func (f *taskFinder) canPlaceAddition(placement *video.Placement, additions []addition) bool {
 	return slices.ContainsFunc(additions, func(next addition) bool {
 		byteCount := placement.EstimateCopyBytes(next.target)
-		return slices.ContainsFunc(f.view.Registered, func(server *health.Server) bool { return canReceive(server, placement, next.target.Objects, byteCount) })
+		return slices.ContainsFunc(f.view.Registered, func(server *health.Server) bool { return canReceive(server, placement, next.target, byteCount) })
 	})
 }
 
@@ -94,15 +91,18 @@ type comparison struct {
 	taskFinder
 	used        usageTable
 	storedBytes int64
-	flashLists  map[video.NodeID]*flashList
+	cacheLists  map[video.NodeID]*cacheList
+	// hasQueuedTasks means that the tasks of earlier shards are in the queue instead of in tasks.
+	hasQueuedTasks bool
 }
 
-// compareCatalog gives every version to finder, and every replica to planner.
+// compareCatalog gives every version to finder, and every replica to planner. Over a large catalog, it
+// refills an empty queue after each shard.
 func (o *Optimizer) compareCatalog(ctx context.Context, finder taskFinder, planner *movePlanner) (*comparison, error) {
-	result, ranked := &comparison{taskFinder: finder, flashLists: map[video.NodeID]*flashList{}}, finder.ranking
+	result, ranked := &comparison{taskFinder: finder, cacheLists: map[video.NodeID]*cacheList{}}, finder.ranking
 	for _, server := range finder.view.Registered {
-		if server.Status.FlashBytes > 0 {
-			result.flashLists[server.ID] = &flashList{capacityBytes: int64(assignedFlashFraction * float64(server.Status.FlashBytes))}
+		if cacheBytes := o.fleet.Load().getCacheBytes(server); cacheBytes > 0 {
+			result.cacheLists[server.ID] = &cacheList{capacityBytes: cacheBytes, previous: o.caches.getAssignment(server.ID)}
 		}
 	}
 	visit := func(version assessedVersion) {
@@ -112,30 +112,26 @@ func (o *Optimizer) compareCatalog(ctx context.Context, finder taskFinder, plann
 			if !extra.IsReplica() {
 				continue
 			}
-			estimate := estimateUsage(version.Placement, version.ranges, version.views, extra)
-			used := ranked.convertUsage(estimate)
+			list := result.cacheLists[extra.Node]
+			used := version.visitUsage(ranked, extra, func(part storedRange) {
+				// With a lower score, not even an assigned range reaches the lowest minScore of runPass.
+				if list != nil && part.cacheScore*hysteresis >= ranked.cacheThreshold/cacheSlack {
+					entry := cacheEntry{version.Version, extra.ID, part.start, uint32(min(part.end-part.start, math.MaxUint32)), float32(part.cacheScore)}
+					list.offerRange(entry, cacheSlack*hysteresis*ranked.cacheThreshold)
+				}
+			})
 			result.used.addUsage(extra.Node, used, 1)
 			planner.considerReplica(version.Placement, extra, used)
-			// With a lower score, not even an assigned replica reaches the lowest minScore of runPass.
-			if estimate.flashScore*hysteresis >= ranked.flashThreshold/hysteresis {
-				o.offerToFlash(result.flashLists[extra.Node], extra.Node, extra.Key(version.Version), estimate)
-			}
 		}
 	}
 	for shardIndex := range o.scanner.ShardCount() {
 		if err := o.scanShard(ctx, shardIndex, ranked, visit); err != nil {
 			return nil, err
 		}
+		if waitingCount, _ := o.queue.countTasks(); ranked.isSampled && waitingCount == 0 {
+			o.queue.replacePassTasks(result.tasks)
+			result.tasks, result.hasQueuedTasks = nil, true
+		}
 	}
 	return result, nil
-}
-
-func (o *Optimizer) offerToFlash(list *flashList, node video.NodeID, key video.CopyKey, estimate usage) {
-	if list == nil || estimate.flashScore == 0 {
-		return
-	}
-	if o.flash.getAssignment(node).set.Contains(key) {
-		estimate.flashScore *= hysteresis
-	}
-	list.addEntry(flashEntry{key.Version, key.ID, float32(estimate.bytes), float32(estimate.flashScore)})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -25,9 +26,13 @@ func (o *Optimizer) AddViewing(viewing *model.Viewing) {
 	if viewing == nil || !o.config.IsEnabled || !o.isRestored.Load() {
 		return
 	}
-	for _, id := range o.popularity.addViewing(time.Now(), viewing) {
+	minViews := float64(minRisingViews)
+	if !o.isReplacing() && o.lastPass.Load().taskCount > 0 {
+		minViews = 1 // While many videos lack replicas, one view is the best evidence.
+	}
+	for id, views := range o.popularity.addViewing(time.Now(), viewing, minViews) {
 		if o.allowance.exceeds(0) {
-			o.queue.pushUrgent(id)
+			o.queue.pushUrgent(id, replica.PriorViews+views)
 		}
 	}
 }

@@ -18,58 +18,32 @@ const (
 	maxPullsPerNode = 6
 )
 
-// nodeUsage sums the replicas of one node. Each counts either as flashBytes or as diskLoad.
-type nodeUsage struct {
-	count, bytes, flashBytes int64
-	diskLoad                 float64
-}
-
-func (n nodeUsage) add(other nodeUsage, sign int64) nodeUsage {
-	return nodeUsage{n.count + sign*other.count, n.bytes + sign*other.bytes, n.flashBytes + sign*other.flashBytes, n.diskLoad + float64(sign)*other.diskLoad}
-}
-
-func (r *ranking) convertUsage(estimate usage) nodeUsage {
-	if estimate.flashScore >= r.flashThreshold {
-		return nodeUsage{count: 1, bytes: estimate.bytes, flashBytes: estimate.bytes}
-	}
-	return nodeUsage{count: 1, bytes: estimate.bytes, diskLoad: estimate.load}
-}
-
-// usageTable holds the usage of each node and their total. The zero value is empty.
-type usageTable struct {
-	nodes map[video.NodeID]nodeUsage
-	total nodeUsage
-}
-
-func (t *usageTable) addUsage(node video.NodeID, added nodeUsage, sign int64) {
-	if t.nodes == nil {
-		t.nodes = map[video.NodeID]nodeUsage{}
-	}
-	t.nodes[node], t.total = t.nodes[node].add(added, sign), t.total.add(added, sign)
-}
-
 // nodeChooser is the input of one placement decision.
 type nodeChooser struct {
-	view        *health.View
-	typicalDisk model.Disk
+	view  *health.View
+	fleet *fleetSummary
 	// used includes pending, the replicas that are being created.
 	used, pending *usageTable
 	random        *rand.Rand
 }
 
-// chooseNode returns the node for a new replica, or 0. It balances the bytes that belong on flash over
-// the flash capacities, and the load of the others over the disks' speeds.
-func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, added nodeUsage) (best video.NodeID) {
+// chooseNode returns the node for a new replica, or 0. It balances the bytes that belong in a cache over the caches'
+// sizes, and the load of the others over the disks' speeds. Each popularity class is balanced by itself, so an error
+// in the estimate of a whole class, such as the videos without views, overloads no disk.
+func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, added replicaUsage) (best video.NodeID) {
 	var bestCosts [3]float64
 	comparedCount := 0
 	for server := range drawServers(c.view.Registered, c.random) {
-		if !canReceive(server, placement, target.Objects, added.bytes+c.pending.nodes[server.ID].bytes) {
+		if !canReceive(server, placement, target, added.bytes+c.pending.nodes[server.ID].bytes) {
 			continue
 		}
-		used := c.used.nodes[server.ID].add(added, 1)
-		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), 0, used.diskLoad / estimateSpeed(server, c.typicalDisk)}
-		if added.flashBytes > 0 {
-			costs[1] = float64(used.flashBytes) / float64(server.Status.FlashBytes)
+		used, speed := c.used.nodes[server.ID].add(added.nodeUsage, 1), estimateSpeed(server, c.fleet.disk)
+		classLoad := c.used.classLoads[nodeClass{server.ID, added.popularityClass}] + added.diskLoad
+		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), classLoad / speed, used.diskLoad / speed}
+		if cacheBytes := c.fleet.getCacheBytes(server); added.resource == cacheSpace || added.cacheBytes > 0 && cacheBytes == 0 {
+			costs[1] = float64(used.cacheBytes) / float64(cacheBytes)
+		} else if added.isHeavy {
+			costs[1] = 0
 		}
 		if best == 0 || slices.Compare(costs[:], bestCosts[:]) < 0 {
 			best, bestCosts = server.ID, costs
@@ -96,9 +70,26 @@ func drawServers(servers []*health.Server, random *rand.Rand) iter.Seq[*health.S
 	}
 }
 
-// canReceive reports whether the node has room for byteCount bytes, and no replica of the same objects.
-func canReceive(server *health.Server, placement *video.Placement, objects video.ObjectSet, byteCount int64) bool {
-	return acceptsReplica(server, byteCount) && !slices.ContainsFunc(placement.Extras, func(extra video.Copy) bool { return extra.Node == server.ID && extra.Objects == objects })
+// canReceive reports whether the node has room for byteCount bytes, and no replica that target should be an alternative to.
+func canReceive(server *health.Server, placement *video.Placement, target video.Copy, byteCount int64) bool {
+	return acceptsReplica(server, byteCount) && !slices.ContainsFunc(placement.Extras, func(extra video.Copy) bool {
+		return extra.Node == server.ID && isAlternative(extra, target)
+	})
+}
+
+// isAlternative reports whether reads choose between two replicas. Of the same kind, one with other objects replaces the other.
+func isAlternative(first, second video.Copy) bool {
+	if first.IsAlternate() == second.IsAlternate() {
+		return first.Objects == second.Objects
+	}
+	for covered := range first.Objects.Ranges() {
+		for other := range second.Objects.Ranges() {
+			if covered.CountShared(other) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // estimateSpeed returns the node's rate of typical windows, which transfer for three positioning times.

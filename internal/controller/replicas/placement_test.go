@@ -29,10 +29,10 @@ func setFreeBytes(server *health.Server, freeBytes int64) {
 	server.Status.FreeBytes, server.Status.Disks[0].FreeBytes = freeBytes, freeBytes
 }
 
-func placeReplicas(view *health.View, count int, added nodeUsage, budgetBytes int64) map[video.NodeID]nodeUsage {
+func placeReplicas(view *health.View, count int, added replicaUsage, budgetBytes int64) map[video.NodeID]nodeUsage {
 	a := accounts{random: rand.New(rand.NewPCG(1, 1))}
 	for range count {
-		if node := a.reserveNode(view, hardDisk, &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, budgetBytes); node != 0 {
+		if node := a.reserveNode(view, hardDisks, &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, budgetBytes); node != 0 {
 			a.endReservation(node, added, true)
 		}
 	}
@@ -45,34 +45,34 @@ func TestLoadFollowsSpeedAndAvoidsNodesThatAreFilling(t *testing.T) {
 	view.ByID[3].Status.Queues = make([]model.DiskLoad, 2)
 	setFreeBytes(&view.ByID[4], 3e7)
 	setFreeBytes(&view.ByID[5], 1e7)
-	used := placeReplicas(view, 700, nodeUsage{count: 1, bytes: 1000, diskLoad: 1}, math.MaxInt64)
+	used := placeReplicas(view, 700, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1}}, math.MaxInt64)
 	require.Equal(t, []int64{200, 100, 400, 0, 0}, []int64{used[1].count, used[2].count, used[3].count, used[4].count, used[5].count})
 }
 
 func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
 	view := newView(3)
 	view.ByID[1].Status.FlashBytes, view.ByID[2].Status.FlashBytes = 1e6, 3e6
-	used := placeReplicas(view, 500, nodeUsage{count: 1, bytes: 1000, flashBytes: 1000}, 400_000)
+	used := placeReplicas(view, 500, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, cacheBytes: 1000}, resource: cacheSpace}, 400_000)
 	require.Equal(t, []int64{100, 300, 0}, []int64{used[1].count, used[2].count, used[3].count})
 }
 
-func TestFlashKeepsAssignedReplicasAgainstSlightlyBetterOnes(t *testing.T) {
-	o := New(Config{})
-	assign := func(scores ...float64) (ids []video.CopyID) {
-		list := &flashList{capacityBytes: 20}
-		for id, score := range scores {
-			o.offerToFlash(list, 1, video.CopyKey{Fragment: video.ReplicaFragment, ID: video.CopyID(id)}, usage{bytes: 10, flashScore: score})
-		}
-		o.flash.setLists(map[video.NodeID]*flashList{1: list}, 0)
-		for _, key := range o.flash.getAssignment(1).keys {
-			ids = append(ids, key.ID)
-		}
-		return ids
+func TestEachPopularityClassIsBalancedByItself(t *testing.T) {
+	view, a := newView(4), accounts{random: rand.New(rand.NewPCG(1, 1))}
+	a.used.addUsage(1, replicaUsage{nodeUsage: nodeUsage{diskLoad: 1000}, popularityClass: 10}, 1)
+	for range 400 {
+		added := replicaUsage{nodeUsage: nodeUsage{count: 1, diskLoad: 1}}
+		a.endReservation(a.reserveNode(view, hardDisks, &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, math.MaxInt64), added, true)
 	}
-	require.Empty(t, assign(0, 0), "no evidence")
-	require.Equal(t, []video.CopyID{5, 0}, assign(4, 1, 2, 3, 1, 9))
-	require.Equal(t, []video.CopyID{5, 0}, assign(4, 5, 5, 5, 5, 9))
-	require.Equal(t, []video.CopyID{5, 2}, assign(4, 5, 8.5, 5, 5, 9))
+	require.EqualValues(t, 100, a.used.nodes[1].count)
+}
+
+func TestAlternateAvoidsTheNodeOfItsPrimary(t *testing.T) {
+	view := newView(1)
+	placement := &video.Placement{Extras: []video.Copy{video.NewReplica(1, video.NewReplicaID(), video.ObjectRange{Count: 10})}}
+	isAccepted := func(id video.CopyID, first uint32) bool {
+		return canReceive(view.Get(1), placement, video.NewReplica(0, id, video.ObjectRange{First: first, Count: 5}), 1)
+	}
+	require.Equal(t, []bool{false, true, true}, []bool{isAccepted(video.NewAlternateID(), 8), isAccepted(video.NewAlternateID(), 10), isAccepted(0, 8)})
 }
 
 func TestReplicasNeedSeeksAndFreeSpace(t *testing.T) {
@@ -80,7 +80,7 @@ func TestReplicasNeedSeeksAndFreeSpace(t *testing.T) {
 	for _, server := range view.Registered {
 		server.Status.Model.Positioning = model.Service{Shift: 0.0001, HiccupProbability: 0.01, Hiccup: 0.4}
 	}
-	flash, disks := summarizeFleet(view), summarizeFleet(newView(3))
+	flash, disks := summarizeFleet(view, hardDisk), summarizeFleet(newView(3), hardDisk)
 	require.Equal(t, []bool{false, true}, []bool{flash.isSeeking(), disks.isSeeking()})
 
 	o := New(Config{IsEnabled: true, BudgetFraction: new(0.05), IsRecovering: func() bool { return false }})
@@ -90,5 +90,5 @@ func TestReplicasNeedSeeksAndFreeSpace(t *testing.T) {
 
 	view = newView(1)
 	setFreeBytes(view.Registered[0], 4e7)
-	require.Contains(t, o.findObstacle(new(summarizeFleet(view))), "free space of 5%")
+	require.Contains(t, o.findObstacle(new(summarizeFleet(view, hardDisk))), "free space of 5%")
 }

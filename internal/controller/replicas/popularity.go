@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -21,7 +22,7 @@ const (
 	viewLifetime = 7 * 24 * time.Hour
 	// newVideoFactor times the mean count is expected of a new video: about the median under Zipf 0.8.
 	newVideoFactor = 0.3
-	// minRisingViews is the first count at which a video is assessed without waiting for a pass.
+	// minRisingViews is the first count at which a video is assessed without waiting for a pass, once the space is filled.
 	minRisingViews = 16
 	// The positions are ignored until they cover minObservedTime. Before that, too many of the counted starts
 	// have not reached their video's later parts.
@@ -52,19 +53,20 @@ type popularity struct {
 	nextPage         int // where the next save begins
 }
 
-// addViewing counts a gateway's report, and returns the videos whose count has passed a power of 2.
-func (p *popularity) addViewing(now time.Time, viewing *model.Viewing) (risingIDs []string) {
+// addViewing counts a gateway's report, and returns the counts from minViews up that have passed a power of 2.
+func (p *popularity) addViewing(now time.Time, viewing *model.Viewing, minViews float64) map[string]float64 {
+	rising := map[string]float64{}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.summary.Profile.Add(&viewing.Profile, 1)
 	for id, startCount := range viewing.Starts {
 		before, after := p.counts.updateViews(id, func(views float64) float64 { return views + float64(startCount) })
 		p.log.appendCount(id, after)
-		if p.addToHistory(now, float64(startCount)); after >= minRisingViews && math.Ilogb(after) > math.Ilogb(before) {
-			risingIDs = append(risingIDs, id)
+		if p.addToHistory(now, float64(startCount)); after >= minViews && math.Ilogb(after) > math.Ilogb(before) {
+			rising[id] = after
 		}
 	}
-	return risingIDs
+	return rising
 }
 
 func (p *popularity) addToHistory(now time.Time, views float64) {
@@ -137,11 +139,11 @@ func (p *popularity) hasDisk() bool {
 	return p.summary.Disk != nil
 }
 
-// getDisk requires hasDisk.
+// getDisk returns the zero value unless hasDisk.
 func (p *popularity) getDisk() model.Disk {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return *p.summary.Disk
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return *cmp.Or(p.summary.Disk, &model.Disk{})
 }
 
 // buildModel requires hasDisk.

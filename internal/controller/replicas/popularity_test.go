@@ -2,7 +2,9 @@ package replicas
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +22,7 @@ func addStarts(p *popularity, now time.Time, id string, count uint32) []string {
 	viewing := &model.Viewing{Starts: map[string]uint32{id: count}}
 	viewing.Profile.AddStart(time.Minute)
 	viewing.Profile.AddSegment(time.Minute, model.RunClass{Count: 2, Rank: 1}, 0, video.SegmentDuration)
-	return p.addViewing(now, viewing)
+	return slices.Collect(maps.Keys(p.addViewing(now, viewing, minRisingViews)))
 }
 
 func TestSavedCountsAreRestoredAndOnlyChangedPagesAreWritten(t *testing.T) {

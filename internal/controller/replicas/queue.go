@@ -2,17 +2,23 @@ package replicas
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"sync"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
-// The limits of the queue: about 130 MB while a pass collects its tasks and moves.
-const maxPassTasks, maxPassMoves, maxUrgentTasks = 1 << 19, 1 << 18, 1 << 14
+const (
+	// The limits of the queue: about 100 MB while a pass collects its tasks, and 700 MB for the moves of a large expansion.
+	maxPassTasks, maxPassMoves, maxUrgentTasks = 1 << 19, 1 << 21, 1 << 14
+	// minViewedPriority is that of a video with about one counted view.
+	minViewedPriority = replica.PriorViews + 0.5
+	// moveLookahead moves are searched for one whose version and target are free.
+	moveLookahead = 256
+)
 
 // task names a version whose replicas may need a change. The current version is always named by a zero Version.
 type task struct {
@@ -32,26 +38,32 @@ func newTask(record *video.Record, priority float64) task {
 	return task{getTaskReference(record), priority}
 }
 
+func comparePriorities(a, b task) int { return cmp.Compare(a.priority, b.priority) }
+
 // keepBestTasks returns at most maxPassTasks, up to half of which free bytes, in ascending order of priority.
 func keepBestTasks(tasks []task) []task {
-	slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.priority, b.priority) })
+	slices.SortFunc(tasks, comparePriorities)
 	freeingCount := min(sort.Search(len(tasks), func(index int) bool { return tasks[index].priority >= 0 }), maxPassTasks/2)
 	return slices.Delete(tasks, freeingCount, freeingCount+max(0, len(tasks)-maxPassTasks))
 }
 
 // taskQueue hands out at most one task or move for each version at a time. It may drop tasks, which the next pass finds again.
 type taskQueue struct {
-	changed chan struct{}
+	changed, moveFinished chan struct{}
 
-	mutex    sync.Mutex
-	urgent   []video.Reference
-	fromPass []task // in ascending order of priority
-	moves    []move
-	running  map[video.Reference]bool
+	mutex            sync.Mutex
+	urgent, fromPass []task // in ascending order of priority
+	moves            []move
+	running          map[video.Reference]bool
+	// runningMoveCount of running are moves, and pullCounts divides them by target.
+	runningMoveCount int
+	pullCounts       map[video.NodeID]int
+	// isExpanding means that the last move that started is an expansion.
+	isExpanding bool
 }
 
 func newTaskQueue() *taskQueue {
-	return &taskQueue{changed: make(chan struct{}, 1), running: map[video.Reference]bool{}}
+	return &taskQueue{changed: make(chan struct{}, 1), moveFinished: make(chan struct{}, 1), running: map[video.Reference]bool{}, pullCounts: map[video.NodeID]int{}}
 }
 
 func (q *taskQueue) update(edit func()) {
@@ -61,11 +73,13 @@ func (q *taskQueue) update(edit func()) {
 	loop.Signal(q.changed)
 }
 
-func (q *taskQueue) pushUrgent(videoID string) {
-	reference := video.Reference{ID: videoID}
+// pushUrgent queues a task that needs no pass and no allowance. A full queue drops the one with the fewest views.
+func (q *taskQueue) pushUrgent(videoID string, views float64) {
+	added := task{video.Reference{ID: videoID}, views}
 	q.update(func() {
-		if len(q.urgent) < maxUrgentTasks && !q.running[reference] {
-			q.urgent = append(q.urgent, reference)
+		if index, _ := slices.BinarySearchFunc(q.urgent, added, comparePriorities); !q.running[added.reference] && (index > 0 || len(q.urgent) < maxUrgentTasks) {
+			q.urgent = slices.Insert(q.urgent, index, added)
+			q.urgent = q.urgent[max(0, len(q.urgent)-maxUrgentTasks):]
 		}
 	})
 }
@@ -75,46 +89,87 @@ func (q *taskQueue) replacePassTasks(tasks []task) {
 	q.update(func() { q.fromPass = tasks })
 }
 
-// startTask returns the next task unless limit are running. The caller must call finishTask. Old
-// replicas are still useful, so tasks that free bytes go first only while the budget isSpent.
-// While isThrottled, the other tasks of a pass wait, except those that relieve a full node.
-func (q *taskQueue) startTask(limit int, isSpent, isThrottled bool) (reference video.Reference, found bool) {
+func (q *taskQueue) takePassTasks() (tasks []task) {
+	q.update(func() { tasks, q.fromPass = q.fromPass, nil })
+	return tasks
+}
+
+// taskLimits says which tasks may start.
+type taskLimits struct {
+	// A task starts while fewer than count are running, and one for a viewed video also while fewer than viewedCount are.
+	count, viewedCount int
+	// Old replicas are still useful, so tasks that free bytes go first only while the budget isSpent.
+	isSpent bool
+	// While isThrottled, the other tasks of a pass wait.
+	isThrottled bool
+}
+
+// startTask returns the task with the highest priority that limits allow. The caller must call finishTask.
+func (q *taskQueue) startTask(limits taskLimits) (next task, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.running) < limit && len(q.urgent)+len(q.fromPass) > 0 {
+	for {
+		source, index := &q.urgent, len(q.urgent)-1
 		switch last := len(q.fromPass) - 1; {
-		case last >= 0 && isSpent && q.fromPass[0].priority < 0:
-			reference, q.fromPass = q.fromPass[0].reference, q.fromPass[1:]
-		case len(q.urgent) > 0:
-			reference, q.urgent = q.urgent[0], q.urgent[1:]
-		case isThrottled && !math.IsInf(q.fromPass[last].priority, 1):
-			return video.Reference{}, false
-		default:
-			reference, q.fromPass = q.fromPass[last].reference, q.fromPass[:last]
+		case last >= 0 && limits.isSpent && q.fromPass[0].priority < 0:
+			source, index = &q.fromPass, 0
+		case last >= 0 && !limits.isThrottled && (index < 0 || q.fromPass[last].priority > q.urgent[index].priority):
+			source, index = &q.fromPass, last
+		case index < 0:
+			return task{}, false
 		}
-		if !q.running[reference] {
-			q.running[reference] = true
-			return reference, true
+		next = (*source)[index]
+		if runningCount := len(q.running) - q.runningMoveCount; runningCount >= limits.count && (runningCount >= limits.viewedCount || next.priority < minViewedPriority) {
+			return task{}, false
+		}
+		if index == 0 {
+			*source = (*source)[1:]
+		} else {
+			*source = (*source)[:index]
+		}
+		if !q.running[next.reference] {
+			q.running[next.reference] = true
+			return next, true
 		}
 	}
-	return video.Reference{}, false
 }
 
 func (q *taskQueue) replaceMoves(moves []move) {
 	q.update(func() { q.moves = moves })
 }
 
-// startMove is startTask for moves.
-func (q *taskQueue) startMove() (next move, found bool) {
+// startMove returns the first move that can start while fewer than limit are running. The caller must call finishMove.
+func (q *taskQueue) startMove(limit int, hasAllowance bool) (next move, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.moves) > 0 {
-		if next, q.moves = q.moves[0], q.moves[1:]; !q.running[next.reference] {
-			q.running[next.reference] = true
-			return next, true
-		}
+	index := slices.IndexFunc(q.moves[:min(len(q.moves), moveLookahead)], func(candidate move) bool {
+		return (hasAllowance || candidate.isExpansion) && !q.running[candidate.reference] && q.pullCounts[candidate.target] < maxPullsPerNode
+	})
+	if index < 0 || q.runningMoveCount >= limit {
+		return move{}, false
 	}
-	return move{}, false
+	next = q.moves[index]
+	copy(q.moves[1:], q.moves[:index])
+	q.moves, q.running[next.reference], q.isExpanding = q.moves[1:], true, next.isExpansion
+	q.pullCounts[next.target]++
+	q.runningMoveCount++
+	return next, true
+}
+
+func (q *taskQueue) finishMove(finished move) {
+	q.update(func() {
+		delete(q.running, finished.reference)
+		q.pullCounts[finished.target]--
+		q.runningMoveCount--
+	})
+	loop.Signal(q.moveFinished)
+}
+
+// isRunningExpansion reports whether moves to new nodes need the idle disk time.
+func (q *taskQueue) isRunningExpansion() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isExpanding && q.runningMoveCount > 0
 }
 
 func (q *taskQueue) countMoves() int {

@@ -1,13 +1,13 @@
 package replicas
 
 import (
-	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
 func TestQueueFreesBytesOnlyWhenTheyAreNeeded(t *testing.T) {
@@ -17,11 +17,11 @@ func TestQueueFreesBytesOnlyWhenTheyAreNeeded(t *testing.T) {
 		tasks = append(tasks, task{video.Reference{ID: id}, priority})
 	}
 	queue.replacePassTasks(tasks)
-	queue.pushUrgent("hot")
+	queue.pushUrgent("hot", 50)
 	var started []string
 	for _, isSpent := range []bool{false, true, false, false, false} {
-		reference, _ := queue.startTask(10, isSpent, false)
-		started = append(started, reference.ID)
+		next, _ := queue.startTask(taskLimits{count: 10, isSpent: isSpent})
+		started = append(started, next.reference.ID)
 	}
 	require.Equal(t, []string{"hot", "unwatched", "warm", "cooling", ""}, started)
 }
@@ -30,23 +30,23 @@ func TestReplacedVersionFreesItsBytesWhileItsSuccessorNeedsThem(t *testing.T) {
 	queue := newTaskQueue()
 	replaced := &video.Record{ID: "pilot", Version: video.NewVersion(), ExpiresAt: time.Unix(1, 0)}
 	queue.replacePassTasks([]task{newTask(replaced, -1), newTask(&video.Record{ID: "pilot", Version: video.NewVersion()}, 9)})
-	queue.pushUrgent("pilot")
+	queue.pushUrgent("pilot", 9)
 	for _, expected := range []video.Reference{{ID: "pilot"}, replaced.Reference(), {}} {
-		started, _ := queue.startTask(10, false, false)
-		require.Equal(t, expected, started)
+		started, _ := queue.startTask(taskLimits{count: 10})
+		require.Equal(t, expected, started.reference)
 	}
 }
 
 func TestThrottledQueueDelaysOnlyReplacements(t *testing.T) {
 	queue := newTaskQueue()
-	queue.replacePassTasks([]task{{video.Reference{ID: "unwatched"}, -1}, {video.Reference{ID: "warm"}, 5}, {video.Reference{ID: "on-full-node"}, math.Inf(1)}})
-	queue.pushUrgent("upload")
-	for _, expected := range []string{"unwatched", "upload", "on-full-node", ""} {
-		started, _ := queue.startTask(10, true, true)
-		require.Equal(t, expected, started.ID)
+	queue.replacePassTasks([]task{{video.Reference{ID: "unwatched"}, -1}, {video.Reference{ID: "warm"}, 5}})
+	queue.pushUrgent("upload", 2)
+	for _, expected := range []string{"unwatched", "upload", ""} {
+		started, _ := queue.startTask(taskLimits{count: 10, isSpent: true, isThrottled: true})
+		require.Equal(t, expected, started.reference.ID)
 	}
-	started, _ := queue.startTask(10, true, false)
-	require.Equal(t, "warm", started.ID)
+	started, _ := queue.startTask(taskLimits{count: 10, isSpent: true})
+	require.Equal(t, "warm", started.reference.ID)
 }
 
 func TestReplacementsGetAtMostOnePercentOfADay(t *testing.T) {
@@ -55,7 +55,7 @@ func TestReplacementsGetAtMostOnePercentOfADay(t *testing.T) {
 	spendForADay := func() (diskTimeFraction float64) {
 		for range 24 * 60 {
 			for limit.addTime(time.Minute); limit.exceeds(moveReserve); limit.chargeCost(fleet.convertToAllowance(created)) {
-				diskTimeFraction += estimateCopySeconds(hardDisk, created) / (24 * time.Hour).Seconds() / float64(fleet.diskCount)
+				diskTimeFraction += replica.EstimateCopySeconds(hardDisk, created.count, created.bytes) / (24 * time.Hour).Seconds() / float64(fleet.diskCount)
 			}
 		}
 		return diskTimeFraction
@@ -73,6 +73,6 @@ func TestRefillReadsOneShardAndStartsWithItsMostViewedVideo(t *testing.T) {
 	c.readCount.Store(0)
 	require.NoError(t, c.refillQueue(t.Context(), 0, taskFinder{ranking: ranked, view: c.view, canCreate: true}))
 	waitingCount, _ := c.queue.countTasks()
-	first, _ := c.queue.startTask(1, false, false)
-	require.Equal(t, []any{int64(100), 100, formatVideoID(0)}, []any{c.readCount.Load(), waitingCount, first.ID})
+	first, _ := c.queue.startTask(taskLimits{count: 1})
+	require.Equal(t, []any{int64(100), 100, formatVideoID(0)}, []any{c.readCount.Load(), waitingCount, first.reference.ID})
 }

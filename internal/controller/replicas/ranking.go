@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"math"
-	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/replica"
@@ -12,10 +11,12 @@ const (
 	// An existing replica is displaced only by one of hysteresis times its score.
 	hysteresis = 1.5
 	// A range gets another replica for each maxDiskShare of one disk's load that it has, if at least
-	// minEvidenceViews show that. On flash it may have flashLoadFactor times as much.
-	maxDiskShare, flashLoadFactor = 0.25, 8
+	// minEvidenceViews show that. In a cache it may have cacheLoadFactor times as much.
+	maxDiskShare, cacheLoadFactor = 0.25, 8
 	minEvidenceViews              = 12
 	maxCopyCount                  = 8
+	// alternateIndex is the copyIndex of an alternate replica.
+	alternateIndex = maxCopyCount
 	// Each version's scores are raised by up to tieBreakerRange, so that a budget can divide equal videos.
 	tieBreakerRange = 0.1
 	// A scoreHistogram has binsPerLogUnit bins for each factor of e, around a score of 1.
@@ -45,14 +46,16 @@ type ranking struct {
 	model       *replica.Model
 	videoCount  int
 	budgetBytes int64
+	// isSampled means that it rests on a part of the catalog.
+	isSampled bool
 	// diskLoad is the load of all videos over the number of disks. A load is the disk seconds that
 	// the counted views would need with replicas.
 	diskLoad float64
 	// maxCopyCount is the most replicas that one range can get.
 	maxCopyCount int
 	// A score is the disk seconds that the counted views would save for each byte. Candidates from
-	// threshold up fit the budget, and those from flashThreshold up fit the fleet's flash.
-	threshold, flashThreshold float64
+	// threshold up fit the budget, and those from cacheThreshold up fit the fleet's memory and flash.
+	threshold, cacheThreshold float64
 }
 
 // candidate is one replica of one range.
@@ -71,13 +74,32 @@ func containsRange(stored video.Copy, objects video.ObjectRange) bool {
 	return stored.IsReplica() && stored.Range.Contains(int(objects.First)) && stored.GetRangeEnd(int(objects.First)) >= objects.End()
 }
 
-func countReplicas(placement *video.Placement, objects video.ObjectRange) (count int) {
+// replicaCounts are the replicas of one range.
+type replicaCounts struct{ primary, alternate int }
+
+func (c *replicaCounts) addReplica(stored video.Copy) {
+	if stored.IsAlternate() {
+		c.alternate++
+	} else {
+		c.primary++
+	}
+}
+
+func countReplicas(placement *video.Placement, objects video.ObjectRange) (counts replicaCounts) {
 	for index := range placement.Extras {
 		if containsRange(placement.Extras[index], objects) {
-			count++
+			counts.addReplica(placement.Extras[index])
 		}
 	}
-	return count
+	return counts
+}
+
+// getBonus returns the factor of a candidate's score.
+func getBonus(exists bool) float64 {
+	if exists {
+		return hysteresis
+	}
+	return 1
 }
 
 // visitCandidates visits the replicas that the version could use, existing or not.
@@ -85,53 +107,29 @@ func (r *ranking) visitCandidates(placement *video.Placement, ranges []replica.R
 	var leadingLoads [video.MaxRunCount]float64
 	for _, part := range ranges {
 		if part.IsLeading {
-			leadingLoads[part.RunIndex] += views * part.FlashGain * float64(part.Bytes)
+			leadingLoads[part.RunIndex] += views * part.CacheGain * float64(part.Bytes)
 		}
 	}
 	weight := views * (1 + tieBreakerRange*float64(placement.Version[2])/256)
 	for _, part := range ranges {
-		load, heldCount := views*part.FlashGain*float64(part.Bytes), countReplicas(placement, part.Objects)
+		load, held := views*part.CacheGain*float64(part.Bytes), countReplicas(placement, part.Objects)
 		if part.IsLeading {
 			load = leadingLoads[part.RunIndex]
 		}
-		if views*part.FlashGain >= r.flashThreshold {
-			load /= flashLoadFactor
+		if views*part.CacheGain >= r.cacheThreshold {
+			load /= cacheLoadFactor
 		}
-		for copyIndex := range r.maxCopyCount {
-			bonus := 1.0
-			if copyIndex < heldCount {
-				bonus = hysteresis
-			}
+		copyIndex := 0
+		for ; copyIndex < r.maxCopyCount; copyIndex++ {
+			bonus := getBonus(copyIndex < held.primary)
 			if copyIndex > 0 && (bonus*views < minEvidenceViews || bonus*load <= float64(copyIndex)*maxDiskShare*r.diskLoad) {
 				break
 			}
 			// The nth replica serves 1/n of the reads, and only some of those would otherwise overflow to fragments.
 			visit(candidate{Range: part, copyIndex: copyIndex, score: bonus * weight * part.Gain / float64((copyIndex+1)*(copyIndex+1))})
 		}
-	}
-}
-
-// usage is what one replica takes from its node.
-type usage struct {
-	bytes int64
-	load  float64
-	// flashScore is the load for each byte, or 0 without evidence for it.
-	flashScore float64
-}
-
-// estimateUsage describes a replica of the placement, or one that is about to be added to it.
-func estimateUsage(placement *video.Placement, ranges []replica.Range, views float64, stored video.Copy) usage {
-	estimate, addedCount := usage{bytes: placement.EstimateCopyBytes(stored)}, 0
-	if !slices.Contains(placement.Extras, stored) {
-		addedCount = 1
-	}
-	for _, part := range ranges {
-		if containsRange(stored, part.Objects) {
-			estimate.load += views * part.FlashGain * float64(part.Bytes) / float64(countReplicas(placement, part.Objects)+addedCount)
+		if copyIndex == 1 && r.maxCopyCount > 1 {
+			visit(candidate{Range: part, copyIndex: alternateIndex, score: getBonus(held.alternate > 0) * weight * part.GetAlternateGain()})
 		}
 	}
-	if views >= minEvidenceViews {
-		estimate.flashScore = estimate.load / float64(estimate.bytes)
-	}
-	return estimate
 }

@@ -17,6 +17,8 @@ import (
 
 var hardDisk = model.Disk{Positioning: model.Service{Channels: 1, Shift: 0.008, ExpMean: 0.004}, SecondsPerByte: 1 / 196e6}
 
+var hardDisks = &fleetSummary{disk: hardDisk, diskBytesPerSecond: 1 / hardDisk.SecondsPerByte}
+
 // newLadder returns a video with five rungs, followed by audio.
 func newLadder(index int, length time.Duration) *video.Placement {
 	placement := &video.Placement{Record: video.Record{ID: fmt.Sprint("video-", index), Version: video.Version{2: byte(157 * index)}, Duration: length}}
@@ -35,7 +37,7 @@ type library struct {
 }
 
 func newLibrary(videoCount int) *library {
-	l := &library{ranking: ranking{model: replica.NewModel(hardDisk, &model.ViewingProfile{}, nil), maxCopyCount: maxCopyCount, flashThreshold: math.Inf(1)}}
+	l := &library{ranking: ranking{model: replica.NewModel(hardDisk, &model.ViewingProfile{}, nil), maxCopyCount: maxCopyCount, cacheThreshold: math.Inf(1)}}
 	for index := range videoCount {
 		placement := newLadder(index, []time.Duration{10, 2, 5, 22, 2, 5}[index%6]*time.Minute)
 		l.versions = append(l.versions, assessedVersion{placement, l.listRanges(nil, placement), replica.PriorViews})
@@ -67,7 +69,7 @@ func (l *library) runPass(budgetFraction float64) (written, used float64) {
 	for _, version := range l.versions {
 		planned := l.planChanges(version.Placement, version.ranges, version.views)
 		for _, next := range planned.additions {
-			next.target.ID = video.NewCopyID()
+			next.target.ID = newID(next.target)
 			version.Extras, planned.removals = append(version.Extras, next.target), append(planned.removals, next.replaced)
 			written += float64(version.EstimateCopyBytes(next.target)) / budget
 		}
@@ -85,9 +87,9 @@ func TestWithoutHistoryEachVideoGetsAudioAndPrefixes(t *testing.T) {
 	require.InDelta(t, 0.99, used, 0.01)
 	for _, version := range l.versions {
 		require.LessOrEqual(t, len(version.Extras), 2)
-		require.Equal(t, 1, countReplicas(version.Placement, version.Runs[5].Segments))
+		require.Equal(t, 1, countReplicas(version.Placement, version.Runs[5].Segments).primary)
 		for _, run := range version.Runs[:3] {
-			require.Equal(t, 1, countReplicas(version.Placement, video.ObjectRange{First: run.Segments.First, Count: 5}), "%+v of %s", run, version.Duration)
+			require.Equal(t, 1, countReplicas(version.Placement, video.ObjectRange{First: run.Segments.First, Count: 5}).primary, "%+v of %s", run, version.Duration)
 		}
 	}
 }
@@ -98,7 +100,7 @@ func TestPopularRangesGetReplicasAndTheHottestSeveral(t *testing.T) {
 	l.versions[0].views *= 3
 	l.runPass(0.05)
 	getCount := func(index int, segment uint32) int {
-		return countReplicas(l.versions[index].Placement, video.ObjectRange{First: l.versions[index].Runs[2].Segments.First + segment, Count: 1})
+		return countReplicas(l.versions[index].Placement, video.ObjectRange{First: l.versions[index].Runs[2].Segments.First + segment, Count: 1}).primary
 	}
 	require.Greater(t, getCount(0, 0), 1)
 	require.Equal(t, []int{1, 1, 0}, []int{getCount(30, 0), getCount(30, 140), getCount(996, 140)})

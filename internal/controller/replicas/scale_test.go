@@ -90,9 +90,10 @@ func (c *syntheticCatalog) generatePlacement(index int) *video.Placement {
 		files = c.applied.listFiles(&placement, c.applied.listRanges(nil, &placement), c.popularity.estimateViews(&placement.Record, c.videoCount))
 		c.files.Store(key, files)
 	}
-	for _, objects := range files.([]video.ObjectSet) {
-		node := c.view.Registered[random.Uint64()%uint64(len(c.view.Registered))].ID
-		placement.Extras = append(placement.Extras, video.Copy{Node: node, Fragment: video.ReplicaFragment, ID: video.CopyID(random.Uint64() >> 32), Range: objects.GetBounds(), Objects: objects})
+	for _, file := range files.([]video.Copy) {
+		file.Node = c.view.Registered[random.Uint64()%uint64(len(c.view.Registered))].ID
+		file.ID = video.CopyID(random.Uint64()>>32|3) - min(file.ID, 1) // It is even for an alternate.
+		placement.Extras = append(placement.Extras, file)
 	}
 	return &placement
 }
@@ -108,7 +109,7 @@ func (c *syntheticCatalog) ScanPlacements(_ context.Context, shardIndex int, vis
 }
 
 func (c *syntheticCatalog) rankVideos(t testing.TB, previous *ranking) *ranking {
-	ranked, err := c.rankCatalog(t.Context(), *previous, summarizeFleet(c.view))
+	ranked, err := c.rankCatalog(t.Context(), *previous, summarizeFleet(c.view, hardDisk))
 	require.NoError(t, err)
 	return ranked
 }
@@ -141,12 +142,17 @@ func measureStep(b *testing.B, name string, run func()) {
 	b.ReportMetric(float64(memory.VmHWM)/1e6, "peak-MB")
 }
 
+func (c *syntheticCatalog) comparePass(t testing.TB, ranked *ranking) *comparison {
+	compared, err := c.compareCatalog(t.Context(), taskFinder{ranking: ranked, view: c.view, canCreate: true}, newMovePlanner(c.view, nil, usageTable{}))
+	require.NoError(t, err)
+	c.caches.setLists(compared.cacheLists, ranked.cacheThreshold/cacheSlack)
+	return compared
+}
+
 func (c *syntheticCatalog) measurePass(b *testing.B) {
 	measureStep(b, "pass", func() {
 		ranked := c.rankVideos(b, c.applied)
-		compared, err := c.compareCatalog(b.Context(), taskFinder{ranking: ranked, view: c.view, canCreate: true}, newMovePlanner(c.view, nil, usageTable{}))
-		require.NoError(b, err)
-		c.flash.setLists(compared.flashLists, ranked.flashThreshold/hysteresis)
+		compared := c.comparePass(b, ranked)
 		b.ReportMetric(float64(len(compared.tasks)), "tasks")
 		b.ReportMetric(float64(compared.used.total.count), "replicas")
 		b.ReportMetric(float64(compared.used.total.bytes)/float64(ranked.budgetBytes), "budget-use")
@@ -208,7 +214,7 @@ func BenchmarkViewCounts(b *testing.B) {
 	var longestDelay time.Duration
 	for ; !isLoaded.Load(); time.Sleep(time.Millisecond) {
 		startedAt := time.Now()
-		c.popularity.addViewing(startedAt, &model.Viewing{})
+		c.popularity.addViewing(startedAt, &model.Viewing{}, minRisingViews)
 		longestDelay = max(longestDelay, time.Since(startedAt))
 	}
 	b.ReportMetric(longestDelay.Seconds(), "report-delay-s")

@@ -11,20 +11,22 @@ import (
 const (
 	// minIdlePassInterval spaces the passes over a small catalog while nothing is known to have changed.
 	minIdlePassInterval = 5 * time.Second
+	// Over a large catalog, the next pass begins after at most maxPassDelay, or maxUrgentPassDelay if the fleet has changed.
+	maxPassDelay, maxUrgentPassDelay = 40 * time.Minute, 5 * time.Minute
 	// Ordinary drift gives at most settledTaskFraction of the versions a task.
 	settledTaskFraction = 0.05
 )
 
 // passConditions are the inputs whose change calls for an early pass.
 type passConditions struct {
-	obstacle              string
-	loadCount, flashBytes int64
-	lostNodeCount         int
+	obstacle                        string
+	loadCount, flashBytes           int64
+	lostNodeCount, cachingNodeCount int
 }
 
 func (o *Optimizer) getPassConditions() passConditions {
 	fleet := o.fleet.Load()
-	return passConditions{fleet.obstacle, o.loadCount.Load(), fleet.flashBytes, fleet.lostNodeCount}
+	return passConditions{fleet.obstacle, o.loadCount.Load(), fleet.flashBytes, fleet.lostNodeCount, fleet.cachingNodeCount}
 }
 
 // passResult is immutable.
@@ -35,20 +37,25 @@ type passResult struct {
 	unbalancedNodeCount  int
 	taskCount, moveCount int
 	finishedAt           time.Time
+	// isPartial means that the pass has ranked a sample, and is still scanning the catalog.
+	isPartial bool
 }
 
 func (r *passResult) isTruncated() bool { return r.taskCount > maxPassTasks }
 
 func (o *Optimizer) isNextPassDue(last *passResult, conditions passConditions, isQueueEmpty bool, pacer *loop.Pacer) bool {
+	hasWaited := func(factor int, maxDelay time.Duration) bool {
+		return pacer.HasWaited(factor) || time.Since(last.finishedAt) >= maxDelay && !last.isPartial
+	}
 	switch {
 	case conditions.loadCount != last.conditions.loadCount, last.isTruncated() && isQueueEmpty:
-		return pacer.HasWaited(1)
-	case !pacer.HasWaited(loop.UrgentFactor):
+		return hasWaited(1, maxUrgentPassDelay)
+	case !hasWaited(loop.UrgentFactor, maxUrgentPassDelay):
 		return false
 	case conditions != last.conditions, o.queue.countMoves() == 0 && (last.moveCount > 0 || o.startMovePlanner().countUnbalancedNodes() != last.unbalancedNodeCount):
 		return true
 	}
-	return pacer.HasWaited(loop.BackgroundFactor) && (time.Since(last.finishedAt) >= minIdlePassInterval || last.taskCount > 0 && isQueueEmpty)
+	return hasWaited(loop.BackgroundFactor, maxPassDelay) && (time.Since(last.finishedAt) >= minIdlePassInterval || last.taskCount > 0 && isQueueEmpty)
 }
 
 func (o *Optimizer) startMovePlanner() *movePlanner {
@@ -94,7 +101,10 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 	if err != nil {
 		return err
 	}
-	o.restoreFlashAssignments(ctx)
+	if ranked.isSampled {
+		o.publishSampledRanking(*ranked, conditions)
+	}
+	o.restoreAssignments(ctx)
 	planner := o.startMovePlanner()
 	o.accounts.startScan()
 	compared, err := o.compareCatalog(ctx, o.newTaskFinder(ranked, conditions), planner)
@@ -103,18 +113,38 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 	}
 	ranked.budgetBytes = o.getBudgetBytes(float64(compared.storedBytes)) // The limit is exact, unlike the sample.
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
-		// Flash writes are limited, so spare flash stays empty while better replicas may be on their way.
-		minScore := ranked.flashThreshold
+		// Flash writes are limited, so spare room stays unassigned while better replicas may be on their way.
+		minScore := ranked.cacheThreshold
 		if float64(compared.foundCount) <= settledTaskFraction*float64(ranked.videoCount) {
-			minScore /= hysteresis
+			minScore /= cacheSlack
 		}
-		o.flash.setLists(compared.flashLists, minScore)
+		o.caches.setLists(compared.cacheLists, minScore)
 	}
-	if conditions.loadCount != o.lastPass.Load().conditions.loadCount { // Loaded counts may replace every replica at once.
+	if conditions.loadCount != o.grantedLoadCount { // Loaded counts may replace every replica at once.
+		o.grantedLoadCount = conditions.loadCount
 		o.allowance.grantCost(o.fleet.Load().convertToAllowance(compared.used.total))
 	}
-	o.lastPass.Store(&passResult{ranked, conditions, planner.countUnbalancedNodes(), compared.foundCount, len(planner.moves), time.Now()})
+	moves := planner.planMoves()
+	o.lastPass.Store(&passResult{
+		ranking: ranked, conditions: conditions, unbalancedNodeCount: planner.countUnbalancedNodes(),
+		taskCount: compared.foundCount, moveCount: len(moves), finishedAt: time.Now(),
+	})
+	if compared.hasQueuedTasks {
+		compared.tasks = append(compared.tasks, o.queue.takePassTasks()...)
+	}
 	o.queue.replacePassTasks(compared.tasks)
-	o.queue.replaceMoves(planner.moves)
+	o.queue.replaceMoves(moves)
 	return nil
+}
+
+// publishSampledRanking lets tasks run while a large catalog is scanned. Until a new leader's first scan has
+// ended, its accounts hold the bytes that the nodes report, and no loads.
+func (o *Optimizer) publishSampledRanking(ranked ranking, conditions passConditions) {
+	partial := *o.lastPass.Load()
+	if partial.ranking.model == nil {
+		o.accounts.startScan()
+		o.accounts.finishScan(usageTable{total: nodeUsage{bytes: int64(o.fleet.Load().replicaBytes)}})
+	}
+	partial.ranking, partial.conditions, partial.isPartial = &ranked, conditions, true
+	o.lastPass.Store(&partial)
 }

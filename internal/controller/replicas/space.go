@@ -5,14 +5,11 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/controller/health"
-	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
-	// A replica must save the disk time of its creation within paybackPeriodCount periods of the view counts, which is a year.
-	paybackPeriodCount = 52
 	// evictionFormatLevel is that from which a storage node evicts replicas for other copies. While one
 	// lacks it, the replicas stay within unevictableFraction of the stored bytes.
 	evictionFormatLevel, unevictableFraction = 5, 0.05
@@ -29,10 +26,10 @@ func acceptsReplica(server *health.Server, byteCount int64) bool {
 	})
 }
 
-// sumSpaceBytes returns the space for replicas on the nodes that stay in the cluster. A node that is down keeps
-// its share, so that an outage removes no replica elsewhere. One that has not answered yet counts as an average one.
-func sumSpaceBytes(view *health.View) float64 {
-	var spaceBytes, nodeCount, knownCount float64
+// sumSpaceBytes returns the space for replicas on the nodes that stay in the cluster, and the part in use. A node that is
+// down keeps its share, so that an outage removes no replica elsewhere. One that has not answered yet counts as an average one.
+func sumSpaceBytes(view *health.View) (spaceBytes, usedBytes float64) {
+	var nodeCount, knownCount float64
 	for _, server := range view.Registered {
 		if server.Level == health.Lost || server.IsLeaving() {
 			continue
@@ -42,16 +39,11 @@ func sumSpaceBytes(view *health.View) float64 {
 		}
 		for index := range server.Status.Disks {
 			if disk := &server.Status.Disks[index]; !disk.State.IsUnavailable() {
-				spaceBytes += float64(computeSpaceBytes(disk))
+				spaceBytes, usedBytes = spaceBytes+float64(computeSpaceBytes(disk)), usedBytes+float64(disk.ReplicaBytes)
 			}
 		}
 	}
-	return spaceBytes * nodeCount / max(knownCount, 1)
-}
-
-// computeMinScore returns the score below which a replica costs more disk time than it saves.
-func computeMinScore(disk model.Disk) float64 {
-	return estimateCopySeconds(disk, nodeUsage{bytes: 1}) / paybackPeriodCount
+	return spaceBytes * nodeCount / max(knownCount, 1), usedBytes * nodeCount / max(knownCount, 1)
 }
 
 // getBudgetBytes returns the limit on the bytes of all replicas, given those of the homes.

@@ -15,7 +15,7 @@ func TestBudgetIsTheFreeSpaceWithinTheOperatorsLimit(t *testing.T) {
 	view := newView(4)
 	getBudget := func(fraction *float64) float64 {
 		o := New(Config{IsEnabled: true, BudgetFraction: fraction, GetCrowdBytes: func() int64 { return 0 }})
-		o.fleet.Store(&fleetState{fleetSummary: summarizeFleet(view)})
+		o.fleet.Store(&fleetState{fleetSummary: summarizeFleet(view, hardDisk)})
 		return float64(o.getBudgetBytes(storedBytes))
 	}
 	require.InDelta(t, 0.05*storedBytes, getBudget(nil), 4, "nodes that cannot evict")

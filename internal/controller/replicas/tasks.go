@@ -31,7 +31,7 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 		err := o.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 			// The first pass finds the uploads of the first scan, and orders them by popularity.
 			if committed[reference.Version] = intent.State == catalog.UploadCommitted; committed[reference.Version] && seen != nil && !seen[reference.Version] {
-				o.queue.pushUrgent(reference.ID)
+				o.queue.pushUrgent(reference.ID, o.estimateNewViews(reference.ID))
 			}
 			return nil
 		})
@@ -43,9 +43,27 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 
 // ReportChange queues a popular version whose placement has changed, so that a lost replica is made again before the next pass.
 func (o *Optimizer) ReportChange(placement *video.Placement) {
-	if o.fleet.Load().obstacle == "" && o.popularity.estimateViews(&placement.Record, o.lastPass.Load().ranking.videoCount) >= minRisingViews {
-		o.queue.pushUrgent(placement.ID)
+	if views := o.popularity.estimateViews(&placement.Record, o.lastPass.Load().ranking.videoCount); o.fleet.Load().obstacle == "" && views >= minRisingViews {
+		o.queue.pushUrgent(placement.ID, views)
 	}
+}
+
+// estimateNewViews returns the views of a video that has just been uploaded.
+func (o *Optimizer) estimateNewViews(videoID string) float64 {
+	return o.popularity.estimateViews(&video.Record{ID: videoID, CreatedAt: time.Now()}, o.lastPass.Load().ranking.videoCount)
+}
+
+// getTaskLimits also returns the limit on the mean number of ordinary tasks, which may be below 1.
+func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit float64) {
+	fleet, isReplacing := o.fleet.Load(), o.isReplacing()
+	if o.queue.isRunningExpansion() {
+		meanLimit = fleet.getTaskLimit(0)
+	} else if meanLimit = fleet.getTaskLimit(fleet.idleFraction); !isReplacing && !fleet.isRepairing {
+		limits.viewedCount = fleet.getViewedTaskLimit()
+	}
+	limits.count, limits.isThrottled = max(int(meanLimit), 1), isReplacing && !o.allowance.exceeds(passReserve)
+	limits.isSpent = float64(o.accounts.getCommitted().bytes) > rankedFraction*float64(ranked.budgetBytes)
+	return limits, meanLimit
 }
 
 // runTasks starts queued tasks until ctx ends, and waits for them.
@@ -53,18 +71,17 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for ctx.Err() == nil {
-		if ranked, fleet := o.lastPass.Load().ranking, o.fleet.Load(); ranked.model != nil {
-			limit := fleet.getTaskLimit(fleet.idleFraction)
-			isSpent := float64(o.accounts.getCommitted().bytes) > rankedFraction*float64(ranked.budgetBytes)
-			isThrottled := o.isReplacing() && !o.allowance.exceeds(passReserve)
-			if reference, found := o.queue.startTask(max(int(limit), 1), isSpent, isThrottled); found {
+		if ranked := o.lastPass.Load().ranking; ranked.model != nil {
+			limits, limit := o.getTaskLimits(ranked)
+			if next, found := o.queue.startTask(limits); found {
+				reference := next.reference
 				group.Go(func() {
 					defer o.queue.finishTask(reference)
 					startedAt := time.Now()
 					if err := o.runTask(ctx, reference); !errors.Is(err, kv.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
 					}
-					if limit < 1 {
+					if limit < 1 && (limits.viewedCount == 0 || next.priority < minViewedPriority) {
 						wait.Sleep(ctx, min(time.Duration((1/limit-1)*float64(time.Since(startedAt))), maxTaskDelay))
 					}
 				})
@@ -107,7 +124,7 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 	}
 	planned := ranked.planChanges(placement, version.ranges, version.views)
 	for _, removed := range planned.removals {
-		if err := o.removeReplica(ctx, &version, removed, version.estimateNodeUsage(ranked, removed)); err != nil {
+		if err := o.removeReplica(ctx, &version, removed, version.estimateUsage(ranked, removed)); err != nil {
 			return err
 		}
 	}
@@ -123,7 +140,7 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 }
 
 // removeReplica also removes it from version.
-func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion, removed video.Copy, freed nodeUsage) error {
+func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion, removed video.Copy, freed replicaUsage) error {
 	if err := o.config.Mover.RemoveExtra(ctx, version.Reference(), removed); err != nil {
 		return err
 	}
@@ -135,25 +152,32 @@ func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion,
 // addReplica does nothing if the budget or the nodes have no room for the replica. isCharged applies to the allowance.
 func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool) error {
 	// The new and the replaced replica are estimated apart, since they will not share the reads.
-	added, previous, target := version.omitReplica(next.replaced).estimateNodeUsage(ranked, next.target), *version, next.target
-	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), o.fleet.Load().disk, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
+	added, previous, target := version.omitReplica(next.replaced).estimateUsage(ranked, next.target), *version, next.target
+	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), &o.fleet.Load().fleetSummary, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
 		return nil
 	}
 	if isCharged {
-		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(added))
+		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(added.nodeUsage))
 	}
 	if err := o.createReplica(ctx, version, target, added); err != nil || !next.replaced.IsReplica() {
 		return err
 	}
-	return o.removeReplica(ctx, version, next.replaced, previous.estimateNodeUsage(ranked, next.replaced))
+	return o.removeReplica(ctx, version, next.replaced, previous.estimateUsage(ranked, next.replaced))
 }
 
-// createReplica gives target an ID, ends its reservation, and adds it to version.
-func (o *Optimizer) createReplica(ctx context.Context, version *assessedVersion, target video.Copy, reserved nodeUsage) error {
-	target.ID = video.NewReplicaID()
+// createReplica gives target a new ID of its kind, ends its reservation, and adds it to version.
+func (o *Optimizer) createReplica(ctx context.Context, version *assessedVersion, target video.Copy, reserved replicaUsage) error {
+	target.ID = newID(target)
 	err := o.config.Mover.CreateCopy(ctx, mover.Job{Purpose: mover.PurposeReplica, Placement: version.Placement, Target: target})
 	if o.accounts.endReservation(target.Node, reserved, err == nil); err == nil {
 		*version = version.replaceExtras(append([]video.Copy{target}, version.Extras...))
 	}
 	return err
+}
+
+func newID(target video.Copy) video.CopyID {
+	if target.IsAlternate() {
+		return video.NewAlternateID()
+	}
+	return video.NewReplicaID()
 }

@@ -19,7 +19,7 @@ const (
 
 // catalogTotals describes a sample of the catalog.
 type catalogTotals struct {
-	scores, flashScores         scoreHistogram
+	scores, cacheScores         scoreHistogram
 	versionCount, templateCount int
 	load                        float64
 	// rankedBytes is the stored size of the runs that are in the histograms.
@@ -42,7 +42,7 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 		return
 	}
 	t.rankedBytes += video.TotalFragments * t.templateBytes
-	var headScores [maxCopyCount]float64
+	var headScores [alternateIndex + 1]float64
 	ranked.visitCandidates(version.Placement, t.templateRanges, version.views, func(next candidate) {
 		if next.IsLeading {
 			headScores[next.copyIndex] = max(headScores[next.copyIndex], next.score)
@@ -52,8 +52,8 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 		if t.scores.addBytes(next.score, next.Bytes); next.copyIndex > 0 {
 			return
 		}
-		if t.load += version.views * next.FlashGain * float64(next.Bytes); version.views >= minEvidenceViews {
-			t.flashScores.addBytes(version.views*next.FlashGain, next.Bytes)
+		if t.load += version.views * next.CacheGain * float64(next.Bytes); version.views >= minEvidenceViews {
+			t.cacheScores.addBytes(version.views*next.CacheGain, next.Bytes)
 		}
 	})
 	for _, score := range headScores {
@@ -86,13 +86,13 @@ func (o *Optimizer) rankCatalog(ctx context.Context, previous ranking, fleet fle
 		// The versions outside the histograms keep their share of both budgets.
 		storedBytes := scale * float64(totals.storedBytes)
 		rankedShare := float64(totals.rankedBytes) / max(storedBytes, 1)
-		flashThreshold := totals.flashScores.findThreshold(int64(rankedShare * assignedFlashFraction * float64(fleet.flashBytes)))
-		if scanCount < maxScanCount && !(isClose(float64(next.videoCount), float64(videoCount)) && isClose(next.diskLoad, diskLoad) && isClose(next.flashThreshold, flashThreshold)) {
-			next.videoCount, next.diskLoad, next.flashThreshold = videoCount, diskLoad, flashThreshold
+		cacheThreshold := totals.cacheScores.findThreshold(int64(rankedShare * float64(fleet.cacheBytes)))
+		if scanCount < maxScanCount && !(isClose(float64(next.videoCount), float64(videoCount)) && isClose(next.diskLoad, diskLoad) && isClose(next.cacheThreshold, cacheThreshold)) {
+			next.videoCount, next.diskLoad, next.cacheThreshold = videoCount, diskLoad, cacheThreshold
 			continue
 		}
-		next.budgetBytes, next.flashThreshold = o.getBudgetBytes(storedBytes), flashThreshold
-		next.threshold = max(computeMinScore(o.popularity.getDisk()), totals.scores.findThreshold(int64(rankedFraction*float64(next.budgetBytes)*rankedShare)))
+		next.budgetBytes, next.cacheThreshold, next.isSampled = o.getBudgetBytes(storedBytes), cacheThreshold, scale > 1
+		next.threshold = max(replica.ComputeMinScore(o.popularity.getDisk()), totals.scores.findThreshold(int64(rankedFraction*float64(next.budgetBytes)*rankedShare)))
 		return &next, nil
 	}
 }

@@ -13,8 +13,8 @@ func TestThresholdsNeedOnlyPartOfTheCatalog(t *testing.T) {
 	}
 	exact := c.rankVideos(t, c.lastPass.Load().ranking)
 	requireSimilar := func(t *testing.T, estimated *ranking) {
-		require.InEpsilonSlice(t, []float64{exact.threshold, exact.flashThreshold, float64(exact.budgetBytes)},
-			[]float64{estimated.threshold, estimated.flashThreshold, float64(estimated.budgetBytes)}, 0.1)
+		require.InEpsilonSlice(t, []float64{exact.threshold, exact.cacheThreshold, float64(exact.budgetBytes)},
+			[]float64{estimated.threshold, estimated.cacheThreshold, float64(estimated.budgetBytes)}, 0.1)
 	}
 	t.Run("one shard", func(t *testing.T) {
 		c.readCount.Store(0)

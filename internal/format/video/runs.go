@@ -13,6 +13,13 @@ const (
 // unique only among one version's replicas on one node, and a collision would lose only a replica.
 func NewReplicaID() CopyID { return CopyID(rand.Uint32() | 1) }
 
+// NewAlternateID is NewReplicaID for an alternate replica.
+func NewAlternateID() CopyID { return max(NewReplicaID()-1, 2) }
+
+// IsAlternate reports whether the copy is a read replica that duplicates a primary one on another node, so that reads
+// can take the shorter queue. Its ID is even. Only the controller tells them apart: it assigns none to a cache.
+func (c Copy) IsAlternate() bool { return c.IsReplica() && c.ID%2 == 0 && c.ID != 0 }
+
 // Run is the consecutive objects that hold the segments of one rendition, or of a whole single file.
 type Run struct {
 	Segments ObjectRange
@@ -46,3 +53,13 @@ func (p *Placement) EstimateCopyBytes(stored Copy) int64 {
 	}
 	return byteCount
 }
+
+// ByteRange is the logical offsets from Start up to End of one copy.
+type ByteRange struct {
+	_          struct{} `cbor:",toarray"`
+	Key        CopyKey
+	Start, End int64
+}
+
+// GetLength returns the number of bytes.
+func (r ByteRange) GetLength() int64 { return r.End - r.Start }

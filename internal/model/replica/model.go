@@ -16,6 +16,10 @@ import (
 // then have about the right ratios of future views.
 const PriorViews = 1.5
 
+// alternateGainFactor is the disk time that a second replica makes usable, for each second that the range takes. The
+// viewers of one disk vary by a tenth, so without a choice that much of the mean disk is idle when the busiest are full.
+const alternateGainFactor = 0.03
+
 const (
 	// The first fixedRangeCount ranges of a run are position classes. The others last rangeSeconds, so
 	// that a long rendition spreads over disks, unless that would make more than maxRangeCount.
@@ -38,12 +42,15 @@ type Range struct {
 	Objects video.ObjectRange
 	Bytes   int64
 	// Gain is the disk seconds that a replica saves for each byte and each view of the video.
-	// FlashGain is the same for the disk time that remains, which flash would save.
-	Gain, FlashGain float64
+	// CacheGain is the same for the disk time that remains, which memory or flash would save.
+	Gain, CacheGain float64
 	RunIndex        int
 	// IsLeading marks the first 10 minutes of a run, or the first hour of an auxiliary one. Such ranges share files.
 	IsLeading bool
 }
+
+// GetAlternateGain is Gain for an alternate replica.
+func (r Range) GetAlternateGain() float64 { return min(alternateGainFactor*r.CacheGain, r.Gain) }
 
 // byteTimes are the disk seconds for each requested byte.
 type byteTimes struct{ fragments, replica float64 }
@@ -95,7 +102,7 @@ func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Durat
 			times := m.times[min(sizeClass, sizeClassCount-1)][max(phase, minPhase)]
 			ranges = append(ranges, Range{
 				Objects: video.ObjectRange{First: run.Segments.First + first, Count: end - first}, Bytes: int64(end-first) * int64(run.SegmentBytes),
-				Gain: requestCount * (times.fragments - times.replica), FlashGain: requestCount * times.replica,
+				Gain: requestCount * (times.fragments - times.replica), CacheGain: requestCount * times.replica,
 				RunIndex: index, IsLeading: rangeIndex < fixedRangeCount || run.IsAuxiliary && rangeIndex == fixedRangeCount,
 			})
 			first = end

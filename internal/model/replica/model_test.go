@@ -39,7 +39,7 @@ func TestRangesPartitionEachRun(t *testing.T) {
 		ranges := m.AppendRanges(nil, []video.Run{run}, time.Duration(run.Segments.Count)*time.Duration(random.Int64N(30e9)))
 		end := 7
 		for _, part := range ranges {
-			require.True(t, int(part.Objects.First) == end && part.Objects.Count > 0 && part.Gain > 0 && part.FlashGain > 0, "%+v of %+v", part, run)
+			require.True(t, int(part.Objects.First) == end && part.Objects.Count > 0 && part.Gain > 0 && part.CacheGain > 0, "%+v of %+v", part, run)
 			end = part.Objects.End()
 		}
 		require.Equal(t, run.Segments.End(), end)

@@ -23,5 +23,22 @@ type RunList struct {
 	Runs []video.Run
 }
 
-// ListAssignedCopies tells a new leader what its predecessor has assigned to a storage node's flash.
-const ListAssignedCopies Procedure[Empty, KeySet] = "/vodstore.v1.Storage/ListAssignedCopies"
+// AssignCaches replaces a storage node's CacheAssignment. ListAssignedRanges tells a new leader its predecessor's.
+const (
+	AssignCaches       Procedure[CacheAssignment, Empty] = "/vodstore.v1.Storage/AssignCaches"
+	ListAssignedRanges Procedure[RangeQuery, RangeList]  = "/vodstore.v1.Storage/ListAssignedRanges"
+)
+
+// CacheAssignment is the ranges of read replicas that a node keeps in memory and on flash. The node copies as
+// many as fit to each, in idle disk time, and forgets the assignment when it restarts.
+type CacheAssignment struct {
+	Fence  cluster.Fence
+	Node   video.NodeID
+	Ranges []video.ByteRange // the most valuable first
+}
+
+// RangeQuery selects the assigned ranges: all, or only those that are in memory now.
+type RangeQuery struct{ IsInMemory bool }
+
+// RangeList has ranges in the order of their assignment.
+type RangeList struct{ Ranges []video.ByteRange }

@@ -16,7 +16,6 @@ const (
 	PullCopy     Procedure[PullRequest, Empty]              = "/vodstore.v1.Storage/PullCopy"
 	DeleteCopies Procedure[DeleteRequest, Empty]            = "/vodstore.v1.Storage/DeleteCopies"
 	VerifyCopy   Procedure[VerifyRequest, VerifyCopyResult] = "/vodstore.v1.Storage/VerifyCopy"
-	AssignFlash  Procedure[FlashAssignment, Empty]          = "/vodstore.v1.Storage/AssignFlash"
 )
 
 // StoragePoll asks for a node's status and delivers its settings. The controller sends it every
@@ -49,9 +48,11 @@ type StorageStatus struct {
 	CacheBytes, MemoryBytes int64
 	// UnusedRatio is the blocks that windows have recently read in vain, for each requested one.
 	UnusedRatio float64
-	// FlashBytes is the capacity of the usable flash. Of the latest FlashAssignment, the node has yet to
+	// FlashBytes is the capacity of the usable flash. Of the latest CacheAssignment, the node has yet to
 	// process FlashPendingBytes, and could not copy FlashDeferredBytes.
 	FlashBytes, FlashPendingBytes, FlashDeferredBytes int64
+	// AssignedMemoryBytes of that assignment are in memory, and MemoryPendingBytes are yet to be read into it.
+	AssignedMemoryBytes, MemoryPendingBytes int64
 	// PrefersWindows is set while the node's disks are slow to position, so that read replicas save disk time.
 	PrefersWindows bool
 	// DiskOperations and DiskReadBytes count what has held a disk since the process started.
@@ -108,14 +109,6 @@ type PullRequest struct {
 	PatternMarkers []video.Marker
 	// UnrecordedSince, unless zero, means that the version is ambiguous. The copy gets that modification time, and no marker.
 	UnrecordedSince time.Time `cbor:",omitzero"`
-}
-
-// FlashAssignment replaces the read replicas that a node keeps wholly on flash. The node copies them
-// there in idle disk time, as far as they fit, and forgets the assignment when it restarts.
-type FlashAssignment struct {
-	Fence cluster.Fence
-	Node  video.NodeID
-	Keys  []video.CopyKey // the most valuable first
 }
 
 // DeleteRequest names retired copies. The node also cancels and refuses writes of these keys.

@@ -156,11 +156,11 @@ func TestResizedOrEmptiedFlashIsFilledAgainAtOnce(t *testing.T) {
 	fillFlash := func(firstID, copyCount byte) (cachedCount byte) {
 		flash, err := OpenFlash(directory, int64(copyCount)*(copyBytes+minFileBytes/maxPiecesPerGranule))
 		require.NoError(t, err)
-		var copies []WholeCopy
+		var copies []video.ByteRange
 		for index := range copyCount {
-			copies = append(copies, WholeCopy{video.CopyKey{Version: video.Version{firstID + index}}, copyBytes})
+			copies = append(copies, video.ByteRange{Key: video.CopyKey{Version: video.Version{firstID + index}}, End: copyBytes})
 		}
-		for _, pinned := range flash.PinCopies(copies) {
+		for _, pinned := range flash.PinRanges(copies, flash.GetCapacityBytes()) {
 			for offset := int64(0); offset < copyBytes; offset += minFileBytes {
 				if write, _ := flash.Offer(pinned.Key, offset, make([]byte, minFileBytes)); write != nil {
 					require.NoError(t, write())

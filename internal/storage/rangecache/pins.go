@@ -1,33 +1,103 @@
 package rangecache
 
-import "github.com/sovira/vodstore/internal/format/video"
+import (
+	"iter"
+	"slices"
 
-// WholeCopy is a copy with an upper bound on the size of its blocks.
-type WholeCopy struct {
-	Key   video.CopyKey
-	Bytes int64
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// pinSet holds the ranges that are cached whatever their request counts. They may overlap.
+type pinSet struct {
+	ranked []extent // the most valuable first
+	byKey  map[video.CopyKey][]extent
 }
 
-// PinCopies replaces the copies that are cached whatever their request counts, and are never
-// evicted for another. It pins those that fit, in the given order, and returns them.
-func (f *Flash) PinCopies(copies []WholeCopy) (pinned []WholeCopy) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.pinned = map[video.CopyKey]bool{}
-	freeBytes := f.limitBytes
-	for _, candidate := range copies {
-		if charge := candidate.Bytes + f.computeCharge(extent{}); charge <= freeBytes {
-			f.pinned[candidate.Key], pinned, freeBytes = true, append(pinned, candidate), freeBytes-charge
+func (s *pinSet) addPin(added extent) {
+	s.ranked, s.byKey[added.key] = append(s.ranked, added), append(s.byKey[added.key], added)
+}
+
+func (s *pinSet) removeLastPin() (removed extent) {
+	removed, s.ranked = s.ranked[len(s.ranked)-1], s.ranked[:len(s.ranked)-1]
+	s.byKey[removed.key] = s.byKey[removed.key][:len(s.byKey[removed.key])-1]
+	return removed
+}
+
+// protects reports whether a cached piece is exempt from eviction. One that is mostly outside the pins is not.
+func (s *pinSet) protects(cached extent) bool {
+	middle := (cached.start + cached.end) / 2
+	return slices.ContainsFunc(s.byKey[cached.key], func(pin extent) bool { return pin.start <= middle && middle < pin.end })
+}
+
+// splitExtent yields consecutive parts of whole, and whether each is pinned.
+func (s *pinSet) splitExtent(whole extent) iter.Seq2[extent, bool] {
+	return func(yield func(extent, bool) bool) {
+		for part := whole; part.start < whole.end; part.start = part.end {
+			pinnedEnd, nextPinStart := part.start, whole.end
+			for _, pin := range s.byKey[whole.key] {
+				if pin.start <= part.start {
+					pinnedEnd = max(pinnedEnd, min(pin.end, whole.end))
+				} else {
+					nextPinStart = min(nextPinStart, pin.start)
+				}
+			}
+			isPinned := pinnedEnd > part.start
+			if part.end = nextPinStart; isPinned {
+				part.end = pinnedEnd
+			}
+			if !yield(part, isPinned) {
+				return
+			}
 		}
 	}
-	f.list = nil
-	for _, cached := range f.granules {
-		f.addToList(cached)
+}
+
+// PinRanges replaces the ranges that are cached whatever their request counts. They are evicted only when
+// nothing else is left, the last first. It pins those that fit in maxBytes, in the given order, and returns them.
+func (p *policy[Value]) PinRanges(ranges []video.ByteRange, maxBytes int64) (pinned []video.ByteRange) {
+	pins, freeBytes := pinSet{byKey: map[video.CopyKey][]extent{}}, min(maxBytes, p.capacityBytes)
+	for _, candidate := range ranges {
+		pin := extent{candidate.Key, candidate.Start, candidate.End}
+		if charge := pin.getLength() + p.computeCharge(extent{}); 0 <= pin.start && pin.start < pin.end && charge <= freeBytes {
+			pins.addPin(pin)
+			pinned, freeBytes = append(pinned, candidate), freeBytes-charge
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pins = pins
+	for _, cached := range p.granules {
+		p.updateListing(cached)
 	}
 	return pinned
 }
 
-// RoundToGranules returns a length near byteCount that an Offer at a multiple of it stores in the fewest files.
-func (f *Flash) RoundToGranules(byteCount int) int64 {
-	return max(1, min(int64(byteCount), f.capacityBytes/minRangeCount)/f.granuleBytes) * f.granuleBytes
+// unpinLast makes the least valuable pin's pieces candidates for eviction. It requires the mutex and a pin.
+func (p *policy[Value]) unpinLast() {
+	removed := p.pins.removeLastPin()
+	for index := removed.start / p.granuleBytes; index*p.granuleBytes < removed.end; index++ {
+		if cached := p.granules[granuleKey{removed.key, index}]; cached != nil {
+			p.updateListing(cached)
+		}
+	}
+}
+
+// TakeLowestLimit returns the lowest limit since the previous call. Ranges beyond it would probably be evicted again.
+func (p *policy[Value]) TakeLowestLimit() (limitBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	limitBytes, p.lowestLimitBytes = p.lowestLimitBytes, p.limitBytes
+	return limitBytes
+}
+
+// GetChunkEnd returns where a read of about byteCount bytes from offset ends, so that Offer stores it in the fewest pieces.
+func (p *policy[Value]) GetChunkEnd(offset int64, byteCount int) int64 {
+	return (offset/p.granuleBytes + max(1, min(int64(byteCount), p.capacityBytes/minRangeCount)/p.granuleBytes)) * p.granuleBytes
+}
+
+// IsPinned reports whether the byte at offset is in a pinned range.
+func (p *policy[Value]) IsPinned(key video.CopyKey, offset int64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.pins.protects(newExtent(key, offset, 1))
 }

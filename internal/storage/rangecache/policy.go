@@ -23,7 +23,7 @@ const (
 	// which need no decoding. The hottest parity fragments cover for a node that is down.
 	parityDiscount = 16
 	// A piece is charged at least 1/maxPiecesPerGranule of a granule, which bounds their number.
-	maxPiecesPerGranule = 16
+	maxPiecesPerGranule = 64
 	// A range is ignored unless the cache has room for minRangeCount of its length.
 	minRangeCount = 4
 )
@@ -79,7 +79,7 @@ type piece[Value any] struct {
 
 type granule[Value any] struct {
 	granuleKey
-	listIndex int            // has no meaning while the copy is pinned
+	listIndex int            // -1 while all pieces are pinned
 	pieces    []piece[Value] // ascending and disjoint
 }
 
@@ -100,16 +100,17 @@ type policy[Value any] struct {
 	decayIndex            int     // of the next bucket to decay
 	pendingDecays         float64 // in buckets
 	granules              map[granuleKey]*granule[Value]
-	list                  []*granule[Value] // those that are not pinned, for sampling
-	pinned                map[video.CopyKey]bool
+	list                  []*granule[Value] // those with a piece that is not pinned, for sampling
+	pins                  pinSet
 	usedBytes, limitBytes int64
+	lowestLimitBytes      int64
 }
 
 // newPolicy divides the capacity into up to 2*granuleCount granules of at least minGranuleBytes.
 func newPolicy[Value any](capacityBytes, granuleCount, minGranuleBytes int64, release func(piece[Value])) *policy[Value] {
 	granuleBytes := int64(1) << (bits.Len64(uint64(max(capacityBytes/granuleCount, minGranuleBytes))) - 1)
 	return &policy[Value]{
-		capacityBytes: capacityBytes, granuleBytes: granuleBytes, release: release, limitBytes: capacityBytes,
+		capacityBytes: capacityBytes, granuleBytes: granuleBytes, release: release, limitBytes: capacityBytes, lowestLimitBytes: capacityBytes,
 		random: rand.New(rand.NewPCG(0, 0)), granules: map[granuleKey]*granule[Value]{},
 		counts: make(frequencyTable, granuleCount*countersPerGranule/bucketSize),
 	}
@@ -200,34 +201,42 @@ func (p *policy[Value]) selectMissing(offered extent, required threshold) (missi
 	if isParity(offered.key) {
 		minCount = max(minCount, requestCount/2)
 	}
-	if p.pinned[offered.key] {
-		minCount = -1
-	} else if p.usedBytes+offered.getLength() > p.limitBytes {
+	if p.usedBytes+offered.getLength() > p.limitBytes {
 		if offered.getLength() > p.limitBytes || len(p.list) == 0 {
 			return nil
 		}
 		_, victimCount := p.drawVictim()
 		minCount = max(minCount, required.margin*float64(victimCount))
 	}
-	for key, part := range p.splitExtent(offered) {
-		if cached := p.granules[key]; cached != nil {
-			for _, next := range cached.pieces[cached.findPiece(part.start):] {
-				if next.start >= part.end {
-					break
-				}
-				if next.start > part.start {
-					missing = append(missing, extent{part.key, part.start, next.start})
-				}
-				part.start = next.end
+	for key, whole := range p.splitExtent(offered) {
+		cached := p.granules[key]
+		isAdmitted := cached != nil && cached.listIndex >= 0 || float64(p.getCount(key)) > minCount
+		for part, isPinned := range p.pins.splitExtent(whole) {
+			if isPinned || isAdmitted {
+				missing = cached.appendGaps(missing, part)
 			}
-		} else if float64(p.getCount(key)) <= minCount {
-			continue
-		}
-		if part.start < part.end {
-			missing = append(missing, part)
 		}
 	}
 	return missing
+}
+
+// appendGaps appends the parts of offered that no piece covers. g may be nil.
+func (g *granule[Value]) appendGaps(gaps []extent, offered extent) []extent {
+	if g != nil {
+		for _, next := range g.pieces[g.findPiece(offered.start):] {
+			if next.start >= offered.end {
+				break
+			}
+			if next.start > offered.start {
+				gaps = append(gaps, extent{offered.key, offered.start, next.start})
+			}
+			offered.start = next.end
+		}
+	}
+	if offered.start < offered.end {
+		gaps = append(gaps, offered)
+	}
+	return gaps
 }
 
 // insertPiece adds a piece, or releases it if it overlaps another or spans granules.
@@ -237,28 +246,28 @@ func (p *policy[Value]) insertPiece(added piece[Value]) {
 	key := granuleKey{added.key, added.start / p.granuleBytes}
 	cached := p.granules[key]
 	if cached == nil {
-		cached = &granule[Value]{granuleKey: key}
+		cached = &granule[Value]{granuleKey: key, listIndex: -1}
 	}
 	index := cached.findPiece(added.start)
 	if (added.end-1)/p.granuleBytes != key.index || index < len(cached.pieces) && cached.pieces[index].start < added.end {
 		p.release(added)
 		return
 	}
-	if len(cached.pieces) == 0 {
-		p.granules[key] = cached
-		p.addToList(cached)
-	}
-	cached.pieces = slices.Insert(cached.pieces, index, added)
+	p.granules[key], cached.pieces = cached, slices.Insert(cached.pieces, index, added)
 	p.usedBytes += p.computeCharge(added.extent)
-	if p.evictExcess(); p.usedBytes > p.limitBytes {
-		p.removeGranule(cached) // Only pinned granules are left.
-	}
+	p.updateListing(cached)
+	p.evictExcess()
 }
 
-// addToList makes a granule a candidate for eviction, unless it is pinned. It requires the mutex.
-func (p *policy[Value]) addToList(cached *granule[Value]) {
-	if !p.pinned[cached.key] {
+// updateListing makes a granule a candidate for eviction if it has a piece that is not pinned. It requires the mutex.
+func (p *policy[Value]) updateListing(cached *granule[Value]) {
+	isEvictable := slices.ContainsFunc(cached.pieces, func(held piece[Value]) bool { return !p.pins.protects(held.extent) })
+	if isEvictable && cached.listIndex < 0 {
 		cached.listIndex, p.list = len(p.list), append(p.list, cached)
+	} else if !isEvictable && cached.listIndex >= 0 {
+		last := p.list[len(p.list)-1]
+		p.list[cached.listIndex], last.listIndex = last, cached.listIndex
+		cached.listIndex, p.list = -1, slices.Delete(p.list, len(p.list)-1, len(p.list))
 	}
 }
 
@@ -279,23 +288,28 @@ func (p *policy[Value]) drawVictim() (victim *granule[Value], victimCount int) {
 
 // evictExcess requires the mutex.
 func (p *policy[Value]) evictExcess() {
-	for p.usedBytes > p.limitBytes && len(p.list) > 0 {
+	for p.usedBytes > p.limitBytes {
+		if len(p.list) == 0 {
+			p.unpinLast()
+			continue
+		}
 		victim, _ := p.drawVictim()
-		p.removeGranule(victim)
+		p.removePieces(victim, p.pins.protects)
 	}
 }
 
-// removeGranule requires the mutex.
-func (p *policy[Value]) removeGranule(removed *granule[Value]) {
-	if !p.pinned[removed.key] {
-		last := p.list[len(p.list)-1]
-		p.list[removed.listIndex], last.listIndex = last, removed.listIndex
-		p.list = slices.Delete(p.list, len(p.list)-1, len(p.list))
-	}
-	delete(p.granules, removed.granuleKey)
-	for _, cached := range removed.pieces {
-		p.usedBytes -= p.computeCharge(cached.extent)
-		p.release(cached)
+// removePieces evicts the pieces of a granule that isKept does not select. It requires the mutex.
+func (p *policy[Value]) removePieces(cached *granule[Value], isKept func(extent) bool) {
+	cached.pieces = slices.DeleteFunc(cached.pieces, func(held piece[Value]) bool {
+		if isKept(held.extent) {
+			return false
+		}
+		p.usedBytes -= p.computeCharge(held.extent)
+		p.release(held)
+		return true
+	})
+	if p.updateListing(cached); len(cached.pieces) == 0 {
+		delete(p.granules, cached.granuleKey)
 	}
 }
 
@@ -304,6 +318,7 @@ func (p *policy[Value]) SetLimit(limitBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.limitBytes = max(0, min(limitBytes, p.capacityBytes))
+	p.lowestLimitBytes = min(p.lowestLimitBytes, p.limitBytes)
 	p.evictExcess()
 }
 
@@ -313,7 +328,7 @@ func (p *policy[Value]) RemoveCopies(isRemoved func(video.CopyKey) bool) {
 	defer p.mutex.Unlock()
 	for _, cached := range p.granules {
 		if isRemoved(cached.key) {
-			p.removeGranule(cached)
+			p.removePieces(cached, func(extent) bool { return false })
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, 
 		switch offset += length; {
 		case stored == nil:
 			used.operationCount += video.DataFragments
-		case stored.isOnFlash:
+		case stored.isCached:
 			used.cachedBytes += deliveredBytes
 			continue
 		default:

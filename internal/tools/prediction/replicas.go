@@ -2,6 +2,7 @@ package prediction
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,10 +17,12 @@ import (
 // ReplicaLayout is what the controller's ranking gives a scenario's videos when the whole library
 // competes for the scenario's budgets.
 type ReplicaLayout struct {
-	// ExtraCopyFraction and FlashBytes, which is scaled and for each server, are the budgets that give
-	// the same result on a cluster that stores only the scenario's videos.
-	ExtraCopyFraction float64
-	FlashBytes        int64
+	// ExtraCopyFraction, FlashBytes and MemoryBytes are the budgets that give the same result on a cluster that
+	// stores only the scenario's videos. The sizes are scaled and for each server.
+	ExtraCopyFraction       float64
+	FlashBytes, MemoryBytes int64
+	// AssignedMemoryBytes is what the controller assigns of a server's memory in the library.
+	AssignedMemoryBytes int64
 	// MarginalRatio is the derivative of ExtraCopyFraction by the library's fraction.
 	MarginalRatio float64
 
@@ -29,9 +32,10 @@ type ReplicaLayout struct {
 // rankedRange is a range of a video. Its objects count the segments of one rendition after another.
 type rankedRange struct {
 	replica.Range
-	video                 *workload.Video
-	views                 float64
-	hasReplica, isOnFlash bool
+	video *workload.Video
+	views float64
+	// An alternate replica is a second entry of its range, whose Gain is the alternate's.
+	isAlternate, hasReplica, isCached bool
 }
 
 // RankReplicas applies the controller's model to the scenario's history.
@@ -42,7 +46,7 @@ func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLay
 		sampleBytes += float64(member.CountStoredBytes())
 		libraryBytes += member.Weight * float64(member.CountStoredBytes())
 	}
-	replicas := selectBest(layout.ranges, s.Cluster.ExtraCopyFraction*libraryBytes, func(r rankedRange) float64 { return r.views * r.Gain })
+	replicas := selectBest(layout.ranges, s.Cluster.ExtraCopyFraction*libraryBytes, replica.ComputeMinScore(s.ComputeDisk(s.Fleet[0])), func(r rankedRange) float64 { return r.views * r.Gain })
 	for index := range replicas {
 		replicas[index].hasReplica = true
 		layout.ExtraCopyFraction += float64(replicas[index].Bytes) / sampleBytes
@@ -53,16 +57,33 @@ func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLay
 		marginalLibrary += marginal.video.Weight * float64(marginal.Bytes) / libraryBytes
 	}
 	layout.MarginalRatio = marginalSample / cmp.Or(marginalLibrary, 1)
+	_, layout.MemoryBytes = s.ComputeMemoryCaps()
 	if s.Catalog.History == nil {
-		return layout // The controller assigns flash only by view counts.
+		return layout // The controller assigns caches only by view counts.
 	}
-	onFlash := selectBest(replicas, serverCount*float64(s.ScaleBytes(s.Cluster.FlashBytes)), func(r rankedRange) float64 { return r.views * r.FlashGain })
-	for index := range onFlash {
-		onFlash[index].isOnFlash = true
-		layout.FlashBytes += onFlash[index].Bytes
+	// assignCache returns the bytes of the sample in a cache that holds assignedBytes of the library on each server.
+	assignCache := func(assignedBytes int64) (sampleBytes int64) {
+		cached := selectBest(replicas, serverCount*float64(assignedBytes), math.SmallestNonzeroFloat64, rankedRange.getCacheScore)
+		for index := range cached {
+			cached[index].isCached, sampleBytes = true, sampleBytes+cached[index].Bytes
+		}
+		return sampleBytes / int64(serverCount)
 	}
-	layout.FlashBytes /= int64(serverCount)
+	var diskBytesPerSecond float64
+	for _, group := range s.Fleet {
+		diskBytesPerSecond += float64(group.Servers*group.Channels) / s.ComputeDisk(group).SecondsPerByte / serverCount
+	}
+	layout.FlashBytes = int64(float64(assignCache(replica.ComputeCacheBytes(s.ScaleBytes(s.Cluster.FlashBytes), 0, 0))) / replica.AssignedFlashFraction)
+	layout.AssignedMemoryBytes = replica.ComputeCacheBytes(0, layout.MemoryBytes, diskBytesPerSecond)
+	layout.MemoryBytes += int64(float64(assignCache(layout.AssignedMemoryBytes)-layout.AssignedMemoryBytes) / replica.AssignedMemoryFraction)
 	return layout
+}
+
+func (r rankedRange) getCacheScore() float64 {
+	if r.isAlternate {
+		return 0
+	}
+	return r.views * r.CacheGain
 }
 
 func listRanges(s *scenario.Scenario, generated *workload.Workload) (ranked []rankedRange) {
@@ -82,16 +103,18 @@ func listRanges(s *scenario.Scenario, generated *workload.Workload) (ranked []ra
 		}
 		for _, part := range gains.AppendRanges(nil, runs, time.Duration(member.SegmentCount)*video.SegmentDuration) {
 			ranked = append(ranked, rankedRange{Range: part, video: member, views: views})
+			part.Gain = part.GetAlternateGain()
+			ranked = append(ranked, rankedRange{Range: part, video: member, views: views, isAlternate: true})
 		}
 	}
 	return ranked
 }
 
-// selectBest sorts ranges by descending score, and returns those that fit in budgetBytes of the library.
-func selectBest(ranges []rankedRange, budgetBytes float64, getScore func(rankedRange) float64) []rankedRange {
+// selectBest sorts ranges by descending score, and returns those from minScore up that fit in budgetBytes of the library.
+func selectBest(ranges []rankedRange, budgetBytes, minScore float64, getScore func(rankedRange) float64) []rankedRange {
 	slices.SortFunc(ranges, func(a, b rankedRange) int { return cmp.Compare(getScore(b), getScore(a)) })
 	for index, next := range ranges {
-		if budgetBytes -= next.video.Weight * float64(next.Bytes); budgetBytes < 0 {
+		if budgetBytes -= next.video.Weight * float64(next.Bytes); budgetBytes < 0 || getScore(next) < minScore {
 			return ranges[:index]
 		}
 	}
@@ -102,7 +125,7 @@ func selectBest(ranges []rankedRange, budgetBytes float64, getScore func(rankedR
 func (l ReplicaLayout) groupByVideo() map[*workload.Video][]rankedRange {
 	byVideo := map[*workload.Video][]rankedRange{}
 	for _, ranked := range l.ranges {
-		if ranked.hasReplica {
+		if ranked.hasReplica && !ranked.isAlternate {
 			byVideo[ranked.video] = append(byVideo[ranked.video], ranked)
 		}
 	}

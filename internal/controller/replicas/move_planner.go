@@ -1,0 +1,138 @@
+package replicas
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// move replaces a replica by an equal one on the node target.
+type move struct {
+	reference video.Reference
+	stored    video.Copy
+	target    video.NodeID
+	// isExpansion means that target is new or has been emptied. Such a move needs no allowance.
+	isExpansion bool
+}
+
+func (m move) getUrgency() int {
+	if m.isExpansion {
+		return 1
+	}
+	return 0
+}
+
+// moveCandidate is a replica on a node above its share.
+type moveCandidate struct {
+	move
+	moved replicaUsage
+	// excluded are the nodes with an alternative to it.
+	excluded []video.NodeID
+}
+
+// movePlanner selects the moves of one scan.
+type movePlanner struct {
+	view       *health.View
+	capacities capacityTable
+	// used is the usage after the planned moves, and imbalances describe that before them.
+	used       usageTable
+	imbalances [resourceCount]imbalance
+	// candidates has the densest replicas. Those under minDensity have been dropped.
+	candidates []moveCandidate
+	minDensity float64
+	// receivedBytes sums the moves by their target.
+	receivedBytes map[video.NodeID]int64
+	// attemptCount rotates the targets.
+	attemptCount int
+}
+
+// newMovePlanner takes ownership of used.
+func newMovePlanner(view *health.View, capacities capacityTable, used usageTable) *movePlanner {
+	p := &movePlanner{view: view, capacities: capacities, used: used, receivedBytes: map[video.NodeID]int64{}}
+	for kind := range resourceCount {
+		p.imbalances[kind] = capacities.findImbalance(view, &used, kind)
+	}
+	return p
+}
+
+func (p *movePlanner) countUnbalancedNodes() (count int) {
+	for _, found := range p.imbalances {
+		count += len(found.underloaded) + len(found.isOverloaded)
+	}
+	return count
+}
+
+// listTargets returns the nodes that may relieve source, and the level up to which they may be filled.
+// One of the two must have been out of balance.
+func (p *movePlanner) listTargets(source video.NodeID, kind resource) (targets []video.NodeID, maxLevel float64) {
+	switch found := &p.imbalances[kind]; {
+	case p.used.nodes[source].getAmount(kind) <= found.meanLevel*p.capacities[source][kind].getUpperBound() || !p.view.Get(source).IsUp():
+		return nil, 0
+	case found.isOverloaded[source]: // Its hottest replicas may exceed what any one node lacks.
+		return found.belowShare, imbalanceFactor * found.meanLevel
+	default:
+		return found.underloaded, found.meanLevel
+	}
+}
+
+// considerReplica remembers a replica that might move. One with less than half of its node's mean load for each byte is not worth copying.
+func (p *movePlanner) considerReplica(placement *video.Placement, stored video.Copy, moved replicaUsage) {
+	if targets, _ := p.listTargets(stored.Node, moved.resource); len(targets) == 0 || moved.density < p.minDensity {
+		return
+	}
+	if source := p.used.nodes[stored.Node]; moved.resource == diskTime && 2*moved.diskLoad*float64(source.bytes-source.cacheBytes) < source.diskLoad*float64(moved.bytes) {
+		return
+	}
+	next := moveCandidate{move: move{reference: getTaskReference(&placement.Record), stored: stored}, moved: moved}
+	for _, extra := range placement.Extras {
+		if extra != stored && isAlternative(extra, stored) {
+			next.excluded = append(next.excluded, extra.Node)
+		}
+	}
+	if p.candidates = append(p.candidates, next); len(p.candidates) == maxPassMoves+maxPassMoves/2 {
+		p.keepDensest()
+		p.minDensity = p.candidates[maxPassMoves-1].moved.density
+	}
+}
+
+func (p *movePlanner) keepDensest() {
+	slices.SortFunc(p.candidates, func(a, b moveCandidate) int { return cmp.Compare(b.moved.density, a.moved.density) })
+	p.candidates = p.candidates[:min(len(p.candidates), maxPassMoves)]
+}
+
+// planMoves returns the expansions first, and among equals those with the most load for each copied byte.
+func (p *movePlanner) planMoves() (moves []move) {
+	p.keepDensest()
+	for _, next := range p.candidates {
+		if next.target = p.chooseTarget(next); next.target != 0 {
+			p.used.addUsage(next.stored.Node, next.moved, -1)
+			p.used.addUsage(next.target, next.moved, 1)
+			p.receivedBytes[next.target] += next.moved.bytes
+			next.isExpansion = p.imbalances[next.moved.resource].isEmpty[next.target]
+			moves = append(moves, next.move)
+		}
+	}
+	p.candidates = nil
+	// The others may have to wait for the allowance.
+	slices.SortStableFunc(moves, func(a, b move) int { return cmp.Compare(b.getUrgency(), a.getUrgency()) })
+	return moves
+}
+
+// chooseTarget returns 0 if no move improves the balance.
+func (p *movePlanner) chooseTarget(next moveCandidate) video.NodeID {
+	kind := next.moved.resource
+	targets, maxLevel := p.listTargets(next.stored.Node, kind)
+	for range min(len(targets), choiceCount) {
+		target := targets[p.attemptCount%len(targets)]
+		p.attemptCount++
+		losesCache := next.moved.cacheBytes > 0 && p.capacities[target][cacheSpace].current == 0 && p.capacities[next.stored.Node][cacheSpace].current > 0
+		if !losesCache && p.used.nodes[target].getAmount(kind)+next.moved.getAmount(kind) <= maxLevel*p.capacities[target][kind].getLowerBound() &&
+			p.capacities.improvesBalance(&p.used, next.stored.Node, target, next.moved) &&
+			!slices.Contains(next.excluded, target) && acceptsReplica(p.view.Get(target), p.receivedBytes[target]+next.moved.bytes) {
+			return target
+		}
+	}
+	return 0
+}
