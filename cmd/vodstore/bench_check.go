@@ -25,10 +25,10 @@ func (c *benchCheckCommand) Run() error {
 	fmt.Printf("Fleet:    %d servers; roofline %.0f segments/s\n", len(s.ListInjections()), s.ComputeRoofline())
 	fmt.Printf("Catalog:  %d videos, %s\n", len(generated.Videos), humanize.IBytes(uint64(s.CountCatalogBytes())))
 	fmt.Printf("Audience: load %.3f; %.0f ordinary viewers, %.1f starts/s\n", s.Load, generated.Population, generated.ArrivalRate)
-	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
-	fmt.Printf("Memory:   --cache-bytes %d --storage-cache-bytes %d\n", gatewayBytes, storageBytes)
-	extraCopyFraction, flashBytes := bench.ConvertBudgets(s)
-	fmt.Printf("Budgets:  --extra-copy-fraction %.4f --flash-bytes %d --admission-reserve %v\n", extraCopyFraction, flashBytes, s.Cluster.AdmissionReserve)
+	gatewayBytes, _ := s.ComputeMemoryCaps()
+	budgets := bench.ConvertBudgets(s)
+	fmt.Printf("Memory:   --cache-bytes %d --storage-cache-bytes %d\n", gatewayBytes, budgets.MemoryBytes)
+	fmt.Printf("Budgets:  --extra-copy-fraction %.4f --flash-bytes %d --admission-reserve %v\n", budgets.ExtraCopyFraction, budgets.FlashBytes, s.Cluster.AdmissionReserve)
 	for _, premiere := range s.Premieres {
 		fmt.Printf("Premiere: %s, %.0f viewers\n", premiere.Name, s.CountViewers(premiere.Share))
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/replica"
-	"github.com/sovira/vodstore/internal/storage/rangecache"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -36,17 +34,24 @@ func hasConvertedBudgets(s *scenario.Scenario) bool {
 	return s.HasReplicas() && s.Catalog.History != nil && slices.ContainsFunc(s.Catalog.Groups, func(group scenario.VideoGroup) bool { return group.Sample != nil })
 }
 
-// ConvertBudgets estimates the --extra-copy-fraction and --flash-bytes with which the scenario's videos get
-// what the file's budgets would give them in the whole library (journal/library-benchmark.md).
-func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes int64) {
+// Budgets are a cluster's --extra-copy-fraction, and the --flash-bytes and --storage-cache-bytes of its storage nodes.
+type Budgets struct {
+	ExtraCopyFraction       float64
+	FlashBytes, MemoryBytes int64
+}
+
+// ConvertBudgets estimates the budgets with which the scenario's videos get what the file's budgets would
+// give them in the whole library (journal/library-benchmark.md).
+func ConvertBudgets(s *scenario.Scenario) Budgets {
 	if !hasConvertedBudgets(s) {
-		return s.Cluster.ExtraCopyFraction, s.ScaleBytes(s.Cluster.FlashBytes)
+		_, memoryBytes := s.ComputeMemoryCaps()
+		return Budgets{s.Cluster.ExtraCopyFraction, s.ScaleBytes(s.Cluster.FlashBytes), memoryBytes}
 	}
 	layout := prediction.RankReplicas(s, workload.New(s))
 	if isLimitedBySpace(s) {
-		return s.Cluster.ExtraCopyFraction, layout.FlashBytes
+		layout.ExtraCopyFraction = s.Cluster.ExtraCopyFraction
 	}
-	return layout.ExtraCopyFraction, layout.FlashBytes
+	return Budgets{layout.ExtraCopyFraction, layout.FlashBytes, layout.MemoryBytes}
 }
 
 // getCorrectedBudgetPath names the file in which a kept cluster has the result of correctBudget.
@@ -61,11 +66,15 @@ func loadCorrectedBudget(s *scenario.Scenario, clusterDirectory string) float64 
 	return fraction
 }
 
-// applyBudgets sets the flash, the budget for extra copies and the admission reserve.
+// applyBudgets sets the flash, the budget for extra copies and the admission reserve. It converts the
+// storage nodes' memory, unless an option has replaced the scenario's.
 func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
-	var fraction float64
-	fraction, config.FlashBytes = ConvertBudgets(s)
-	fraction = cmp.Or(loadCorrectedBudget(s, config.Directory), fraction)
+	converted := ConvertBudgets(s)
+	config.FlashBytes = converted.FlashBytes
+	if _, memoryBytes := s.ComputeMemoryCaps(); config.StorageCacheBytes != nil && *config.StorageCacheBytes == memoryBytes {
+		*config.StorageCacheBytes = converted.MemoryBytes
+	}
+	fraction := cmp.Or(loadCorrectedBudget(s, config.Directory), converted.ExtraCopyFraction)
 	config.ExtraFlags = map[cluster.Role][]string{}
 	if !isLimitedBySpace(s) {
 		config.ExtraFlags[cluster.RoleController] = []string{fmt.Sprint(budgetFlag, fraction)}
@@ -146,40 +155,22 @@ func (t *trial) measureReplicas(ctx context.Context) (*report.Replicas, error) {
 	if err != nil {
 		return nil, err
 	}
-	var replicaBytes, storedBytes, libraryReplicaBytes, libraryFlashBytes, libraryBytes float64
+	var replicaBytes, storedBytes, libraryReplicaBytes, libraryBytes float64
 	for _, member := range t.workload.Videos {
 		replicas, stored := float64(records[member.ID].ReplicaBytes), float64(member.CountStoredBytes())
 		replicaBytes, storedBytes = replicaBytes+replicas, storedBytes+stored
 		libraryReplicaBytes, libraryBytes = libraryReplicaBytes+member.Weight*replicas, libraryBytes+member.Weight*stored
-		libraryFlashBytes += member.Weight * float64(flashBytes[records[member.ID].Version])
 	}
 	return &report.Replicas{
 		Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes,
-		LibraryFlashBytes: libraryFlashBytes / t.scenario.ByteScale / float64(len(t.fleet)),
+		LibraryFlashBytes: t.weighVersions(records, flashBytes),
 	}, nil
-}
-
-// sumFlashBytes returns the bytes of each version in the flash directories of a local cluster.
-func (t *trial) sumFlashBytes() (map[string]int64, error) {
-	sums := map[string]int64{}
-	if t.local == nil || t.scenario.Cluster.FlashBytes == 0 { // An earlier trial may have left some.
-		return sums, nil
-	}
-	paths, err := fs.Glob(os.DirFS(t.local.Directory), "flash/*/*/*")
-	for _, path := range paths {
-		if key, byteCount, valid := rangecache.DescribeFlashFile(filepath.Base(path)); valid {
-			sums[key.Version.String()] += byteCount
-		}
-	}
-	return sums, err
 }
 
 // auditReplicas fails the trial if a converted budget has let the library's replicas exceed the scenario's budget.
 func (t *trial) auditReplicas(ctx context.Context) error {
 	// The trial's own starts raise the counts of the rare videos, which have the largest weights.
 	const tolerance = 1.03
-	// The set-up does not correct the flash. A tenth more of it has 2% more hits under Zipf 0.8.
-	const flashTolerance = 1.1
 	measured, err := t.measureReplicas(ctx)
 	if err != nil {
 		return err
@@ -192,8 +183,8 @@ func (t *trial) auditReplicas(ctx context.Context) error {
 	if budget := t.scenario.Cluster.ExtraCopyFraction; hasConvertedBudgets(t.scenario) && !isLimitedBySpace(t.scenario) && measured.LibraryFraction > tolerance*budget {
 		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", measured.LibraryFraction, budget)
 	}
-	if budget := float64(t.scenario.Cluster.FlashBytes); hasConvertedBudgets(t.scenario) && measured.LibraryFlashBytes > flashTolerance*budget {
+	if budget := float64(t.scenario.Cluster.FlashBytes); hasConvertedBudgets(t.scenario) && measured.LibraryFlashBytes > cacheTolerance*budget {
 		return fmt.Errorf("they take %.0f bytes of flash on each of the library's servers, expected at most flash_bytes %.0f", measured.LibraryFlashBytes, budget)
 	}
-	return nil
+	return t.auditMemory(ctx)
 }
