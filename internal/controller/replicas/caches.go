@@ -193,7 +193,7 @@ func acceptsAssignment(server *health.Server) bool {
 func (o *Optimizer) restoreAssignments(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(loop.ConcurrentCalls)
-	for _, server := range o.config.Fleet.GetView().Registered {
+	for _, server := range o.getView().Registered {
 		if !acceptsAssignment(server) || o.fleet.Load().getCacheBytes(server) == 0 || o.caches.getAssignment(server.ID).serial > 0 {
 			continue
 		}
@@ -221,7 +221,7 @@ func (o *Optimizer) deliverAssignments(ctx context.Context) {
 	wait.Repeat(ctx, health.PollInterval, func() {
 		var group errgroup.Group
 		group.SetLimit(loop.ConcurrentCalls)
-		for _, server := range o.config.Fleet.GetView().Registered {
+		for _, server := range o.getView().Registered {
 			assignment := o.caches.getAssignment(server.ID)
 			if assignment.serial == 0 || !acceptsAssignment(server) || assignment.deliveredSession == server.Session {
 				continue

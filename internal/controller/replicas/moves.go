@@ -37,7 +37,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 
 // runMove does nothing if the replica is gone, or if moving it no longer improves the balance.
 func (o *Optimizer) runMove(ctx context.Context, next move) error {
-	view := o.config.Fleet.GetView()
+	view := o.getView()
 	placement, err := o.loadPlacement(ctx, next.reference)
 	if err != nil || !isReadable(placement, view) || !slices.Contains(placement.Extras, next.stored) {
 		return err

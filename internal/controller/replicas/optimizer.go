@@ -56,6 +56,7 @@ type fleetState struct {
 type Optimizer struct {
 	config        Config
 	scanner       placementScanner
+	getView       func() *health.View
 	minSampleSize int
 	popularity    popularity
 	queue         *taskQueue
@@ -75,7 +76,7 @@ type Optimizer struct {
 
 // New returns an Optimizer that does nothing until Run.
 func New(config Config) *Optimizer {
-	o := &Optimizer{config: config, scanner: config.Catalog, minSampleSize: minSampleSize, queue: newTaskQueue()}
+	o := &Optimizer{config: config, scanner: config.Catalog, getView: config.Fleet.GetView, minSampleSize: minSampleSize, queue: newTaskQueue()}
 	o.accounts.random = rand.New(rand.NewPCG(rand.Uint64(), 0))
 	o.caches.byNode = map[video.NodeID]cacheAssignment{}
 	o.fleet.Store(&fleetState{obstacle: "the saved view counts are being read"})
@@ -91,7 +92,7 @@ func (o *Optimizer) GetStatus() api.ReplicaStatus {
 		Count: max(committed.count, 0), Bytes: max(committed.bytes, 0), BudgetBytes: last.ranking.budgetBytes,
 		Progress: o.config.Mover.GetReplicaProgress(waitingCount + o.queue.countMoves()), Detail: conditions.obstacle,
 	}
-	cached := o.caches.sumProgress(o.config.Fleet.GetView())
+	cached := o.caches.sumProgress(o.getView())
 	status.FlashBytes, status.FlashPendingBytes, status.FlashDeferredBytes = cached.flashBytes, cached.flashPendingBytes, cached.flashDeferredBytes
 	status.Converged = !last.isPartial && last.taskCount == 0 && waitingCount+runningCount == 0 && cached.flashPendingBytes+cached.memoryPendingBytes == 0 &&
 		last.conditions == conditions && o.savedLoadCount.Load() == conditions.loadCount
@@ -114,7 +115,7 @@ func (o *Optimizer) Run(ctx context.Context) {
 }
 
 func (o *Optimizer) updateFleet() {
-	view := o.config.Fleet.GetView()
+	view := o.getView()
 	next := &fleetState{fleetSummary: summarizeFleet(view, o.popularity.getDisk())}
 	next.capacities = o.fleet.Load().capacities.addSample(view, &next.fleetSummary, float64(loop.CheckInterval)/float64(capacityTimeConstant))
 	if o.config.IsEnabled && next.isSeeking() {

@@ -76,3 +76,37 @@ func TestRefillReadsOneShardAndStartsWithItsMostViewedVideo(t *testing.T) {
 	first, _ := c.queue.startTask(taskLimits{count: 1})
 	require.Equal(t, []any{int64(100), 100, formatVideoID(0)}, []any{c.readCount.Load(), waitingCount, first.reference.ID})
 }
+
+func TestViewedVideosGoFirstAndRunOnBusyDisks(t *testing.T) {
+	queue := newTaskQueue()
+	queue.replacePassTasks([]task{{video.Reference{ID: "unwatched"}, replica.PriorViews}, {video.Reference{ID: "warm"}, 5}})
+	for index := range maxUrgentTasks {
+		queue.pushUrgent(formatVideoID(index), replica.PriorViews)
+	}
+	queue.pushUrgent("rising", 9)
+	queue.pushUrgent("viewed", replica.PriorViews+1)
+	for _, expected := range []string{"rising", "warm", "viewed", ""} {
+		started, _ := queue.startTask(taskLimits{count: 1, viewedCount: 10})
+		require.Equal(t, expected, started.reference.ID)
+	}
+}
+
+func TestOnlyExpansionsMoveWithoutAllowance(t *testing.T) {
+	queue := newTaskQueue()
+	var moves []move
+	for index := range 4 * maxPullsPerNode {
+		target := video.NodeID(1 + index/(2*maxPullsPerNode) + index%2*2)
+		moves = append(moves, move{reference: video.Reference{ID: formatVideoID(index)}, target: target, isExpansion: target < 3})
+	}
+	queue.replaceMoves(append(moves, move{reference: video.Reference{ID: "beyond-the-pull-slots"}, target: 1, isExpansion: true}))
+	var started []move
+	for next, found := queue.startMove(100, false); found; next, found = queue.startMove(100, false) {
+		require.True(t, next.isExpansion)
+		started = append(started, next)
+	}
+	require.Len(t, started, 2*maxPullsPerNode)
+	require.True(t, queue.isRunningExpansion())
+	queue.finishMove(started[0])
+	next, _ := queue.startMove(100, false)
+	require.Equal(t, "beyond-the-pull-slots", next.reference.ID)
+}

@@ -51,7 +51,7 @@ func newSyntheticCatalog(videoCount, shardCount, nodeCount int) *syntheticCatalo
 		Optimizer: New(Config{IsEnabled: true, BudgetFraction: replicaFraction, GetCrowdBytes: func() int64 { return 0 }}),
 		view:      newView(nodeCount), videoCount: videoCount, shardCount: shardCount, ladders: newLibrary(6).versions, knownRunCount: videoCount,
 	}
-	c.scanner = c
+	c.scanner, c.getView = c, func() *health.View { return c.view }
 	for _, ladder := range c.ladders {
 		ladder.Homes, ladder.CreatedAt = catalogtest.NewRecord("", 1).Homes, time.Unix(1, 0)
 	}

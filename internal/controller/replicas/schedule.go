@@ -59,11 +59,11 @@ func (o *Optimizer) isNextPassDue(last *passResult, conditions passConditions, i
 }
 
 func (o *Optimizer) startMovePlanner() *movePlanner {
-	return newMovePlanner(o.config.Fleet.GetView(), o.fleet.Load().capacities, o.accounts.copyUsage())
+	return newMovePlanner(o.getView(), o.fleet.Load().capacities, o.accounts.copyUsage())
 }
 
 func (o *Optimizer) newTaskFinder(ranked *ranking, conditions passConditions) taskFinder {
-	return taskFinder{ranking: ranked, view: o.config.Fleet.GetView(), canCreate: conditions.obstacle == ""}
+	return taskFinder{ranking: ranked, view: o.getView(), canCreate: conditions.obstacle == ""}
 }
 
 func (o *Optimizer) runPasses(ctx context.Context) {

@@ -105,7 +105,7 @@ func (o *Optimizer) loadPlacement(ctx context.Context, reference video.Reference
 
 // runTask reloads the version and decides again, so a stale task costs only time.
 func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) error {
-	view := o.config.Fleet.GetView()
+	view := o.getView()
 	placement, err := o.loadPlacement(ctx, reference)
 	if err != nil || !isReadable(placement, view) {
 		return err
@@ -153,7 +153,7 @@ func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion,
 func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool) error {
 	// The new and the replaced replica are estimated apart, since they will not share the reads.
 	added, previous, target := version.omitReplica(next.replaced).estimateUsage(ranked, next.target), *version, next.target
-	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), &o.fleet.Load().fleetSummary, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
+	if target.Node = o.accounts.reserveNode(o.getView(), &o.fleet.Load().fleetSummary, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
 		return nil
 	}
 	if isCharged {

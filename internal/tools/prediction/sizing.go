@@ -81,7 +81,9 @@ func (r *Sizing) computeCapacity(s *scenario.Scenario, reads *readModel) {
 	// All gateways cache the same objects, so one of them counts.
 	memoryBytes, cacheBytes := float64(r.Servers)*float64(storageBytes), float64(gatewayBytes)
 	if s.Cluster.ExtraCopyFraction > 0 {
-		reads.replicas = RankReplicas(s, reads.sample.Workload).groupByVideo()
+		layout := RankReplicas(s, reads.sample.Workload)
+		reads.replicas = layout.groupByVideo()
+		cacheBytes -= float64(r.Servers) * float64(layout.AssignedMemoryBytes) // Its hits are those of the ranges with isCached.
 	}
 	if reads.replicas == nil || s.Catalog.History == nil { // The nodes fill their flash themselves.
 		cacheBytes += float64(r.Servers) * float64(s.ScaleBytes(s.Cluster.FlashBytes))
@@ -93,7 +95,7 @@ func (r *Sizing) computeCapacity(s *scenario.Scenario, reads *readModel) {
 		return math.Round(100 * math.Log((used.heldByteSeconds+1)/(selection.TargetFill*memoryBytes+1))) // 1% is close enough.
 	}))
 	windowBytes := min(used.heldByteSeconds/selection.TargetFill, memoryBytes)
-	r.CapacityViewers, used = reads.countViewers(s, sizeFactor, reads.demand.FindResidence(cacheBytes+memoryBytes-windowBytes))
+	r.CapacityViewers, used = reads.countViewers(s, sizeFactor, reads.demand.FindResidence(max(float64(gatewayBytes), cacheBytes+memoryBytes-windowBytes)))
 	deliveredBytes := max(1, r.CapacityViewers*reads.sample.originBytes/reads.sample.watchSeconds)
 	r.ViewersPerDisk, r.HitRatio, r.ReplicaRatio = r.CapacityViewers/float64(r.Disks), used.cachedBytes/deliveredBytes, used.replicaBytes/deliveredBytes
 	r.WindowBytes, r.MemoryBytes = windowBytes/float64(r.Servers)/s.ByteScale, float64(storageBytes)/s.ByteScale
@@ -113,7 +115,11 @@ func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample, admissi
 	fragmentBytes := sourceBytes * video.TotalFragments / video.DataFragments / float64(r.Servers)
 	r.Videos, r.StoredBytes = math.Round(r.Videos), fragmentBytes*(1+s.Cluster.ExtraCopyFraction)
 	r.DisksForViewers = int(math.Ceil(r.Viewers / recommendedLoad / r.ViewersPerDisk))
-	r.DisksForBytes = int(math.Ceil(float64(r.Servers) * r.StoredBytes / recommendedFill / r.DiskBytes))
+	requiredBytes := r.StoredBytes
+	if s.Cluster.Fill > 0 { // The replicas take what is free.
+		requiredBytes = fragmentBytes
+	}
+	r.DisksForBytes = int(math.Ceil(float64(r.Servers) * requiredBytes / recommendedFill / r.DiskBytes))
 	r.RequiredDisks = max(r.DisksForViewers, r.DisksForBytes, video.TotalFragments+1)
 	// Each rebuilt byte takes 8 reads and one write. Repair also uses the admission reserve.
 	bandwidth := s.ComputeRoofline() * float64(s.ComputeMeanSegmentBytes()) / s.ByteScale
