@@ -94,6 +94,7 @@ func (o *Optimizer) GetStatus() api.ReplicaStatus {
 	}
 	cached := o.caches.sumProgress(o.getView())
 	status.FlashBytes, status.FlashPendingBytes, status.FlashDeferredBytes = cached.flashBytes, cached.flashPendingBytes, cached.flashDeferredBytes
+	status.MemoryBytes, status.MemoryPendingBytes = cached.memoryBytes, cached.memoryPendingBytes
 	status.Converged = !last.isPartial && last.taskCount == 0 && waitingCount+runningCount == 0 && cached.flashPendingBytes+cached.memoryPendingBytes == 0 &&
 		last.conditions == conditions && o.savedLoadCount.Load() == conditions.loadCount
 	return status
