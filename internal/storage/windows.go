@@ -27,6 +27,7 @@ func (s *server) newWindowReader(capacityBytes int64) *readahead.Reader {
 			s.fragmentReads.Add(uint64(len(destinations)))
 			usage, err := s.store.ReadBlocks(blocks, destinations)
 			if err == nil {
+				s.store.RecordReplicaRead(blocks.Key, blocks.Length)
 				s.offerToFlash(blocks, destinations)
 			}
 			return describeRead(blocks.Length, usage), err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -56,10 +57,27 @@ var corruptions = map[string]func(random *rand.Rand, data, other []byte) []byte{
 // getHeaderSize follows docs/formats.md.
 func getHeaderSize(data []byte) int { return min(79+int(data[5]), len(data)) }
 
+// readContent returns the content of a copy, and where that is stored. A replica's entry names a range of a slab.
+func readContent(path string) (data []byte, contentPath string, offset int64, err error) {
+	var size, slab int64
+	_, suffix, _ := strings.Cut(filepath.Base(path), ".")
+	if _, err := fmt.Sscanf(suffix, "%d@%d-%d", &size, &slab, &offset); err != nil {
+		data, err = os.ReadFile(path)
+		return data, path, 0, err
+	}
+	data, contentPath = make([]byte, size), filepath.Join(path, "../../arena", fmt.Sprint(slab))
+	file, err := os.Open(contentPath)
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(data, offset)
+	}
+	return data, contentPath, offset, err
+}
+
 // corruptFile changes the file in place, as a failing disk does, and reports whether it did.
 func corruptFile(random *rand.Rand, kind, path, otherPath string) bool {
-	data, err := os.ReadFile(path)
-	other, otherErr := os.ReadFile(otherPath)
+	data, contentPath, offset, err := readContent(path)
+	other, _, _, otherErr := readContent(otherPath)
 	if err != nil || otherErr != nil || min(len(data), len(other)) < 80 {
 		return false // The node has deleted one, or an earlier fault has truncated it.
 	}
@@ -69,11 +87,16 @@ func corruptFile(random *rand.Rand, kind, path, otherPath string) bool {
 	} else if bytes.Equal(data, original) {
 		return false // The other file had been overwritten with this one.
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(contentPath, os.O_WRONLY, 0)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
+	if contentPath != path { // An extent keeps its length.
+		data = append(data, make([]byte, len(original))...)[:len(original)]
+		_, err = file.WriteAt(data, offset)
+		return err == nil && !bytes.Equal(data, original)
+	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Truncate(int64(len(data)))) == nil
 }

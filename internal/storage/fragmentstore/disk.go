@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/arena"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -45,17 +46,18 @@ type disk struct {
 	directory  string // holds the copies
 	lock       atomic.Pointer[io.Closer]
 	totalBytes atomic.Int64
-	freeBytes  atomic.Int64 // above the reserve; negative when the reserve is in use
+	freeBytes  atomic.Int64 // above the reserve, outside the arena; negative when the reserve is in use
 	// unwrittenBytes are subtracted from freeBytes, but not yet from the file system's free space.
 	unwrittenBytes atomic.Int64
 	failure        atomic.Pointer[error] // why writes fail
 
-	evictionLock   *semaphore.Weighted
-	calls          callTracker
-	session        atomic.Pointer[diskSession]
-	probeCount     atomic.Uint64
-	isIndexed      atomic.Bool
-	keepsIdleFiles atomic.Bool
+	arena                    atomic.Pointer[diskArena]
+	evictionLock, shrinkLock *semaphore.Weighted
+	calls                    callTracker
+	session                  atomic.Pointer[diskSession]
+	probeCount               atomic.Uint64
+	isIndexed                atomic.Bool
+	keepsIdleFiles           atomic.Bool
 	// known is the directory that was last claimed at root. isExchanged means that the index is that of an earlier one.
 	known       atomic.Pointer[cluster.DataDirectory]
 	isExchanged atomic.Bool
@@ -72,8 +74,15 @@ type directorySync struct {
 	syncErr     error
 }
 
+// getPath returns the path of a copy's file, or of its entry if it is in the arena.
 func (d *disk) getPath(key video.CopyKey, size int64) string {
-	return filepath.Join(d.directory, formatFileName(key, size))
+	allocation := d.arena.Load().retainAllocation(key)
+	defer allocation.Release()
+	return d.formatPath(key, size, allocation)
+}
+
+func (d *disk) formatPath(key video.CopyKey, size int64, allocation *arena.Allocation) string {
+	return filepath.Join(d.directory, formatFileName(key, size)+formatEntrySuffix(allocation))
 }
 
 // claim locks and identifies the data directory, and with Config.AutoFormat creates it. It may be repeated.
@@ -127,11 +136,16 @@ func (d *disk) unlock() error {
 // load indexes the disk, and removes what an interrupted write left.
 func (d *disk) load() error {
 	store := d.store
-	var leftovers []string
+	if d.reserveArena(); d.isIndexed.Load() {
+		return nil // An earlier probe has finished meanwhile.
+	}
+	var leftovers, entries []string
 	err := store.config.FileSystem.ListDirectory(d.directory, func(name string) {
 		key, size, valid := parseFileName(name)
 		if strings.HasSuffix(name, temporarySuffix) {
 			leftovers = append(leftovers, name)
+		} else if _, _, _, isEntry := parseEntryName(name); isEntry {
+			entries = append(entries, name)
 		} else if valid && !store.adoptFile(key, d, size) {
 			store.config.Logger.Warn("ignoring a second file of one copy", "directory", d.directory, "file", name)
 		}
@@ -139,18 +153,38 @@ func (d *disk) load() error {
 	if err != nil {
 		return d.markFailed(d.session.Load(), err)
 	}
+	loaded, invalid, err := d.loadArena(entries)
+	if err != nil {
+		return d.markFailed(d.session.Load(), err)
+	}
+	d.arena.Store(loaded)
+	leftovers = append(leftovers, invalid...)
+	for _, name := range entries {
+		// An interrupted move leaves an ordinary file beside the entry.
+		if key, size, isCurrent := d.parseCopyName(name); isCurrent {
+			if _, isIndexed := store.Locate(key); isIndexed || !store.adoptFile(key, d, size) {
+				d.releaseEntry(name)
+				leftovers = append(leftovers, name)
+			}
+		}
+	}
 	d.isIndexed.Store(true)
-	for _, name := range leftovers {
+	// A killed process may have renamed or removed a file without syncing the directory.
+	return errors.Join(d.removeNamedFiles(leftovers), d.syncDirectory(), d.measureSpace())
+}
+
+func (d *disk) removeNamedFiles(names []string) (err error) {
+	for _, name := range names {
 		err = errors.Join(err, d.removeFile(filepath.Join(d.directory, name)))
 	}
-	// A killed process may have renamed or removed a file without syncing the directory.
-	return errors.Join(err, d.syncDirectory(), d.measureSpace())
+	return err
 }
 
 func (d *disk) removeFile(path string) error {
-	if err := d.store.config.FileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+	if err := d.store.config.FileSystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	d.releaseEntry(filepath.Base(path))
 	return nil
 }
 
@@ -216,7 +250,7 @@ func isOutOfSpace(err error) bool {
 
 func (d *disk) getStatus() DiskStatus {
 	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), ReplicaBytes: d.getReplicaBytes()}
-	status.FreeBytes = max(0, d.freeBytes.Load()+status.ReplicaBytes)
+	status.FreeBytes = max(0, d.freeBytes.Load()+d.arena.Load().GetFreeBytes()+status.ReplicaBytes)
 	if outage := d.getOutage(); outage != nil {
 		status.Error, status.UnavailableFor = outage, time.Since(outage.startedAt)
 	} else if failure := d.failure.Load(); failure != nil {

@@ -2,19 +2,15 @@ package fragmentstore
 
 import (
 	"math"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/storage/arena"
 )
 
-const (
-	// A copy that outgrows its allocation doubles it, by at most maxAllocationStep.
-	maxAllocationStep = 128 << 20
-	// fiemapRequest is FS_IOC_FIEMAP of linux/fs.h.
-	fiemapRequest = 0xc020660b
-)
+// A copy that outgrows its allocation doubles it, by at most maxAllocationStep.
+const maxAllocationStep = 128 << 20
 
 // allocateThrough allocates space ahead of a write that ends at end. The periodic writeback would
 // otherwise interleave the extents of concurrent copies.
@@ -45,23 +41,17 @@ func (w *Writer) syncFile() error {
 	return w.file.Sync()
 }
 
-// fiemap is struct fiemap of linux/fiemap.h with one extent.
-type fiemap struct {
-	_, length                      uint64
-	_, mappedCount, extentCount, _ uint32
-	_, physical                    uint64
-	_                              [5]uint64
-}
-
 // readAddress returns the address of the file's first extent, or 1 if the file system does not tell.
 // The addresses from 2 up divide the totalBytes of the file system evenly.
-func readAddress(descriptor int, totalBytes int64) uint16 {
-	request := fiemap{length: 1, extentCount: 1}
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fiemapRequest, uintptr(unsafe.Pointer(&request)))
-	if errno != 0 || request.mappedCount == 0 || totalBytes == 0 {
+func readAddress(file File, totalBytes int64) uint16 {
+	physical, found := arena.ReadAddress(file.GetDescriptor())
+	if placed, isInArena := file.(*arenaFile); isInArena {
+		physical, found = placed.allocation.Address, true
+	}
+	if !found || totalBytes == 0 {
 		return 1
 	}
-	return uint16(min(2+math.MaxUint16*float64(request.physical)/float64(totalBytes), math.MaxUint16))
+	return uint16(min(2+math.MaxUint16*float64(physical)/float64(totalBytes), math.MaxUint16))
 }
 
 // learnAddress records the address of an open copy, unless it is known.
@@ -70,7 +60,7 @@ func (s *Store) learnAddress(key video.CopyKey, file File) {
 	if address != 0 {
 		return
 	}
-	address = readAddress(file.GetDescriptor(), s.disks[diskIndex].totalBytes.Load())
+	address = readAddress(file, s.disks[diskIndex].totalBytes.Load())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if bucket, position, found := s.index.search(packKey(key)); found {

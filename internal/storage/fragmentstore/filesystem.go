@@ -19,6 +19,8 @@ type FileSystem interface {
 	Create(path string) (File, error)
 	// Open opens a file for reading.
 	Open(path string) (File, error)
+	// OpenForWriting opens an existing file, and keeps its content.
+	OpenForWriting(path string) (File, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	// MakeDirectory creates one directory, or returns fs.ErrExist.
@@ -124,6 +126,8 @@ func (f *osFile) Evict(offset, length int64) {
 func (OSFileSystem) Create(path string) (File, error) {
 	return openFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 }
+
+func (OSFileSystem) OpenForWriting(path string) (File, error) { return openFile(path, unix.O_WRONLY) }
 
 // Open turns read-ahead off, as ReadCached requires. Each read names a whole block.
 func (OSFileSystem) Open(path string) (File, error) {

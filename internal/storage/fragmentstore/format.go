@@ -36,7 +36,7 @@ func Format(directory string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); name != copiesDirectoryName && name != "lost+found" && name != identityFileName+temporarySuffix && name[0] != '.' {
+		if name := entry.Name(); name != copiesDirectoryName && name != arenaDirectoryName && name != "lost+found" && name != identityFileName+temporarySuffix && name[0] != '.' {
 			return fmt.Errorf("%s contains %q, expected an empty directory, or one with only the directory %q of a storage node", directory, name, copiesDirectoryName)
 		}
 	}

@@ -117,7 +117,7 @@ func (s *Store) openCopy(key video.CopyKey, needsHeader bool) (*handle, error) {
 	if !found {
 		return nil, ErrNotFound
 	}
-	file, err := s.config.FileSystem.Open(s.disks[entry.diskIndex].getPath(key, entry.getSize()))
+	file, err := s.disks[entry.diskIndex].openFile(key, entry.getSize())
 	if err != nil {
 		return nil, s.recordDamage(key, entry, "", err)
 	}

@@ -129,7 +129,7 @@ func (s *Store) listDisk(disk *disk, listDirectory func(path string, visit func(
 	var listed index
 	var deletedPaths []string
 	err = listDirectory(disk.directory, func(name string) {
-		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
+		if key, size, valid := disk.parseCopyName(name); valid && s.adoptFile(key, disk, size) {
 			listed.put(key, disk.index, size)
 		} else if valid && s.isDeleted(key) || s.isAbandonedFile(name) {
 			deletedPaths = append(deletedPaths, filepath.Join(disk.directory, name))

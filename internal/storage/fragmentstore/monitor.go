@@ -96,6 +96,10 @@ func (m monitoredFileSystem) Open(path string) (File, error) {
 	return m.openFile(path, hungReadTimeout, m.FileSystem.Open)
 }
 
+func (m monitoredFileSystem) OpenForWriting(path string) (File, error) {
+	return m.openFile(path, hungWriteTimeout, m.FileSystem.OpenForWriting)
+}
+
 func (m monitoredFileSystem) Rename(oldPath, newPath string) error {
 	defer m.beginCall(newPath, hungWriteTimeout)()
 	return m.FileSystem.Rename(oldPath, newPath)

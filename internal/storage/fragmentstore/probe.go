@@ -95,6 +95,8 @@ func (d *disk) reopen(session *diskSession) error {
 	_ = d.recordFailure(d.writeTestFile()) // A disk that is only readable is available too.
 	if !wasIndexed {
 		_ = d.recordFailure(d.load())
+	} else if err := d.reloadArena(session); err != nil {
+		return errors.Join(err, d.unlock())
 	}
 	_, unlisted, err := d.store.listDisk(d, d.store.config.FileSystem.ListDirectory)
 	if err != nil {

@@ -1,9 +1,11 @@
 package fragmentstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -22,9 +24,12 @@ const (
 
 var errNoReplicaLeft = errors.New("no read replica can be evicted")
 
-// EvictReplicas deletes read replicas until the disk has its headroom. Call it periodically.
+// EvictReplicas shrinks the arena, and then deletes read replicas until the disk has its headroom. Call it periodically.
 func (s *Store) EvictReplicas(ctx context.Context, diskIndex int) error {
 	disk := s.disks[diskIndex]
+	if err := disk.shrinkArena(ctx, disk.getHeadroomBytes()); err != nil {
+		return err
+	}
 	if err := disk.evictReplicas(ctx, max(1, disk.getHeadroomBytes())); !errors.Is(err, errNoReplicaLeft) {
 		return err
 	}
@@ -63,8 +68,8 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 		return err
 	}
 	defer d.evictionLock.Release(1)
-	if d.freeBytes.Load() >= freeBytes {
-		return nil
+	if err := d.shrinkArena(ctx, freeBytes); err != nil || d.freeBytes.Load() >= freeBytes {
+		return err
 	} else if d.store.config.RetireReplicas == nil || d.getReplicaBytes() == 0 && len(attempted) == 0 {
 		return errNoReplicaLeft
 	}
@@ -94,21 +99,38 @@ func (d *disk) evictBatch(ctx context.Context, freeBytes int64, attempted map[vi
 	return nil
 }
 
-// selectEvictedReplicas returns random replicas of about byteCount bytes. It takes those that are open for reads last.
+// selectEvictedReplicas returns replicas of about byteCount bytes. It takes random ordinary files first, then the
+// innermost ones of the arena, which are the least read. Those that are open for reads come last.
 func (d *disk) selectEvictedReplicas(byteCount int64, attempted map[video.CopyKey]bool) (keys []video.CopyKey) {
-	store, firstBucket := d.store, rand.N(indexBucketCount)
-	for step := 0; step < 2*indexBucketCount && byteCount > 0 && len(keys) < maxEvictionCount; step++ {
+	type candidate struct {
+		key        video.CopyKey
+		size, rank int64 // The highest rank is evicted first.
+	}
+	var candidates []candidate
+	store, current, firstBucket := d.store, d.arena.Load(), rand.N(indexBucketCount)
+	for step, preferredCount := 0, 0; step < indexBucketCount && preferredCount < maxEvictionCount; step++ {
 		store.mutex.RLock()
 		for _, record := range store.index.buckets[(firstBucket+step)%indexBucketCount] {
-			key := record.key.unpack()
-			if !key.IsReplica() || int(record.entry.diskIndex) != d.index || attempted[key] || byteCount <= 0 || len(keys) == maxEvictionCount {
+			key, rank := record.key.unpack(), int64(math.MaxInt64)
+			if !key.IsReplica() || int(record.entry.diskIndex) != d.index || attempted[key] {
 				continue
 			}
-			if isOpen := store.handles[record.key] != nil; isOpen == (step >= indexBucketCount) && !slices.Contains(keys, key) {
-				keys, byteCount = append(keys, key), byteCount-record.entry.getSize()
+			if allocation := current.retainAllocation(key); allocation != nil {
+				rank = allocation.Address
+				allocation.Release()
 			}
+			if store.handles[record.key] != nil {
+				rank += math.MinInt64
+			} else if rank == math.MaxInt64 {
+				preferredCount++
+			}
+			candidates = append(candidates, candidate{key, record.entry.getSize(), rank})
 		}
 		store.mutex.RUnlock()
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
+	for ; byteCount > 0 && len(keys) < min(len(candidates), maxEvictionCount); byteCount -= candidates[len(keys)-1].size {
+		keys = append(keys, candidates[len(keys)].key)
 	}
 	return keys
 }

@@ -68,6 +68,8 @@ type Store struct {
 	readsDirectly atomic.Bool
 	evictedCount  atomic.Uint64
 	stopWatchdog  context.CancelFunc
+	// supportsArenas is false for a FileSystem without block addresses.
+	supportsArenas bool
 
 	mutex sync.RWMutex
 	index index
@@ -104,9 +106,11 @@ func Open(config Config) (*Store, error) {
 		commits:      map[video.CopyKey]chan struct{}{},
 	}
 	store.inventoryID.Store(rand.Uint64())
+	_, store.supportsArenas = config.FileSystem.(OSFileSystem)
 	store.config.FileSystem = monitoredFileSystem{config.FileSystem, store}
 	for index, root := range config.Directories {
-		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName), evictionLock: semaphore.NewWeighted(1)}
+		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName), evictionLock: semaphore.NewWeighted(1), shrinkLock: semaphore.NewWeighted(1)}
+		disk.arena.Store(newEmptyArena())
 		disk.session.Store(newDiskSession())
 		store.disks = append(store.disks, disk)
 	}

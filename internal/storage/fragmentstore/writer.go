@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/storage/arena"
 )
 
 const (
@@ -29,12 +30,15 @@ type Writer struct {
 	// EvictsPages keeps all but the start of the copy out of the page cache. Set it before the first write.
 	EvictsPages bool
 
-	store          *Store
-	disk           *disk
-	ctx            context.Context
-	cancel         context.CancelCauseFunc
-	header         header
-	file           File
+	store  *Store
+	disk   *disk
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	header header
+	file   File
+	// allocation is the extent of arena that file covers, or nil for an ordinary file.
+	arena          *diskArena
+	allocation     *arena.Allocation
 	temporaryName  string // never changes
 	temporaryPath  string // empty once the file is renamed or removed
 	expectedBytes  int64
@@ -54,8 +58,16 @@ type Slot struct {
 }
 
 // Create starts a copy on a writable disk with room for expectedBytes: the one whose path is
-// preferredDisk, if possible. The caller must close it.
+// preferredDisk, if possible. The caller must close it. A read replica must not exceed expectedBytes, unless that is 0.
 func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int64, preferredDisk string) (*Writer, error) {
+	writer, err := s.createWriter(ctx, identity, expectedBytes, preferredDisk)
+	if err == nil {
+		writer.placeInArena(0)
+	}
+	return writer, err
+}
+
+func (s *Store) createWriter(ctx context.Context, identity Identity, expectedBytes int64, preferredDisk string) (*Writer, error) {
 	if err := video.ValidateID(identity.VideoID); err != nil {
 		return nil, err
 	}
@@ -176,6 +188,10 @@ func (w *Writer) VerifyBlock(slot Slot, block []byte) error {
 
 // WriteBlock writes a verified block. It may be called concurrently. An error fails the copy.
 func (w *Writer) WriteBlock(slot Slot, block []byte) error {
+	if end := slot.fileOffset + int64(len(block)); w.allocation != nil && end > w.allocatedBytes.Load() {
+		w.cancel(fmt.Errorf("read replica %s has at least %d bytes, expected %d", w.header.Key, end, w.allocatedBytes.Load()))
+		return context.Cause(w.ctx)
+	}
 	w.allocateThrough(slot.fileOffset + int64(len(block)))
 	if err := w.writeRange(block, slot.fileOffset); err != nil {
 		return err
@@ -215,11 +231,14 @@ func (w *Writer) writeRange(data []byte, fileOffset int64) error {
 	})
 }
 
-// makeRoom evicts replicas until the disk has its reserve again, or fails the copy. A replica evicts no other.
+// makeRoom shrinks the arena and evicts replicas until the disk has its reserve again, or fails the copy.
+// A replica evicts no other.
 func (w *Writer) makeRoom() {
-	err := errNoReplicaLeft
+	var err error
 	if !w.header.Key.IsReplica() {
 		err = w.disk.evictReplicas(w.ctx, 0)
+	} else if err = w.disk.shrinkArena(w.ctx, 0); err == nil && w.disk.freeBytes.Load() < 0 {
+		err = errNoReplicaLeft
 	}
 	if err != nil {
 		w.cancel(fmt.Errorf("%w: %s is down to its reserve: %w", ErrNoSpace, w.disk.root, err))
@@ -316,10 +335,18 @@ func (w *Writer) endCommit() {
 
 func (w *Writer) publishFile() error {
 	store, key, size := w.store, w.header.Key, w.header.getFileSize()
-	if err := w.callDisk(func() error { return store.config.FileSystem.Rename(w.temporaryPath, w.disk.getPath(key, size)) }); err != nil {
+	if w.allocation != nil && w.arena != w.disk.arena.Load() {
+		return fmt.Errorf("%w: %s had an outage during the write of %s", ErrDiskFailed, w.disk.root, key)
+	}
+	previousPath, path := w.disk.getPath(key, size), w.disk.formatPath(key, size, w.allocation)
+	if err := w.callDisk(func() error { return store.config.FileSystem.Rename(w.temporaryPath, path) }); err != nil {
 		return err
 	}
 	w.temporaryPath = ""
+	// The previous extent is not reused until its entry is durably removed.
+	previousAllocation := w.disk.arena.Load().retainAllocation(key)
+	defer previousAllocation.Release()
+	w.disk.arena.Load().setAllocation(key, w.allocation)
 	err := w.callDisk(w.disk.syncDirectory)
 
 	store.mutex.Lock()
@@ -337,6 +364,8 @@ func (w *Writer) publishFile() error {
 			duplicate = w.disk
 		}
 		_ = duplicate.recordFailure(errors.Join(duplicate.removeFile(duplicate.getPath(key, size)), duplicate.syncDirectory()))
+	} else if replaced && previousPath != path {
+		_ = w.disk.recordFailure(errors.Join(w.disk.removeFile(previousPath), w.disk.syncDirectory()))
 	}
 	if deleted {
 		return fmt.Errorf("%w: %s", ErrDeleted, key)

@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/replica"
+	"github.com/sovira/vodstore/internal/storage/arena"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -91,6 +92,9 @@ func (d *loopDisks) mountDisk(ctx context.Context, process *localcluster.Process
 	if err == nil {
 		err = mountImage(ctx, image, mountPoint)
 	}
+	if err == nil {
+		err = markRotational(mountPoint)
+	}
 	if err != nil {
 		return fmt.Errorf("cluster.fill needs root and loop devices, or --set 'cluster: {fill: 0}': %w", err)
 	}
@@ -130,6 +134,15 @@ func (d *loopDisks) formatImage(ctx context.Context, image string, imageBytes in
 
 func mountImage(ctx context.Context, image, mountPoint string) error {
 	return runProgram(ctx, "mount", "-o", "loop,noatime", image, mountPoint)
+}
+
+// markRotational makes the loop device of mountPoint appear as a hard disk.
+func markRotational(mountPoint string) error {
+	path, err := arena.FindRotationalFlag(mountPoint)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte("1"), 0o600)
 }
 
 func runProgram(ctx context.Context, name string, arguments ...string) error {

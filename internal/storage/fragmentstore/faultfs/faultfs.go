@@ -161,6 +161,8 @@ func (f *FileSystem) Open(path string) (opened fragmentstore.File, err error) {
 	return opened, err
 }
 
+func (f *FileSystem) OpenForWriting(path string) (fragmentstore.File, error) { return f.Open(path) }
+
 // Rename supports only paths in one directory.
 func (f *FileSystem) Rename(oldPath, newPath string) error {
 	return f.performOn("Rename", newPath, filepath.Dir(oldPath), func(parent *inode) error {

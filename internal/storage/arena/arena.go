@@ -1,0 +1,223 @@
+// Package arena keeps read replicas on a hard disk's outer cylinders, which are its lowest block addresses.
+// No file system lets a program choose an address, so the arena preallocates that space in a few large
+// files, the slabs, and allocates extents within them (journal/zoned-disks.md).
+//
+// The arena stores no state of its own. The file system knows which ranges the slabs have, and the caller
+// knows which extents are in use.
+package arena
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// Alignment divides the offset and the length of every extent, so that no two share a page.
+const Alignment = 4096
+
+// Extent is a range of a slab that is contiguous on the disk.
+type Extent struct {
+	Slab           int
+	Offset, Length int64
+	// Address is the physical offset in the file system.
+	Address int64
+}
+
+func (e Extent) getEnd() int64 { return e.Address + e.Length }
+
+// IsFollowedBy reports whether next continues e in the slab and on the disk.
+func (e Extent) IsFollowedBy(next Extent) bool {
+	return e.Slab == next.Slab && e.Offset+e.Length == next.Offset && e.getEnd() == next.Address
+}
+
+func (e Extent) slice(start, length int64) Extent {
+	return Extent{Slab: e.Slab, Offset: e.Offset + start, Length: length, Address: e.Address + start}
+}
+
+func compareAddresses(a, b Extent) int { return cmp.Compare(a.Address, b.Address) }
+
+func compareOffsets(a, b Extent) int {
+	return cmp.Or(cmp.Compare(a.Slab, b.Slab), cmp.Compare(a.Offset, b.Offset))
+}
+
+// AlignLength returns the length of the extent that holds byteCount bytes.
+func AlignLength(byteCount int64) int64 { return (byteCount + Alignment - 1) / Alignment * Alignment }
+
+// Monitor is told of each file system call that can block, and of its end.
+type Monitor func() (end func())
+
+// Arena is safe for concurrent use. It holds no lock during I/O.
+type Arena struct {
+	directory string
+	monitor   Monitor
+	freeBytes atomic.Int64
+
+	mutex sync.Mutex
+	free  []Extent // by address; no two can be merged
+}
+
+// Allocation is an extent in use. It becomes free with its last reference, so no reader sees it reused.
+type Allocation struct {
+	Extent
+	arena      *Arena
+	references atomic.Int32
+}
+
+// Load returns the arena of the slabs in directory, which need not exist. allocations[i] is the range used[i], of
+// which Address is ignored. It is nil if the slabs lack that range in one piece, or if it overlaps another.
+func Load(directory string, used []Extent, monitor Monitor) (loaded *Arena, allocations []*Allocation, err error) {
+	extents, err := listSlabExtents(directory, false, monitor)
+	if err != nil {
+		return nil, nil, err
+	}
+	loaded, allocations = &Arena{directory: directory, monitor: monitor}, make([]*Allocation, len(used))
+	indexes := make([]int, len(used))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return compareOffsets(used[a], used[b]) })
+	slices.SortFunc(extents, compareOffsets)
+	for _, rest := range extents {
+		for ; len(indexes) > 0 && compareOffsets(used[indexes[0]], rest.slice(rest.Length, 0)) < 0; indexes = indexes[1:] {
+			next := used[indexes[0]]
+			if start := next.Offset - rest.Offset; next.Slab == rest.Slab && start >= 0 && next.Length <= rest.Length-start {
+				loaded.free, allocations[indexes[0]] = append(loaded.free, rest.slice(0, start)), loaded.newAllocation(rest.slice(start, next.Length))
+				rest = rest.slice(start+next.Length, rest.Length-start-next.Length)
+			}
+		}
+		loaded.free = append(loaded.free, rest)
+	}
+	loaded.free = slices.DeleteFunc(loaded.free, func(extent Extent) bool { return extent.Length == 0 })
+	slices.SortFunc(loaded.free, compareAddresses)
+	loaded.freeBytes.Store(sumLengths(loaded.free))
+	return loaded, allocations, nil
+}
+
+func sumLengths(extents []Extent) (byteCount int64) {
+	for _, extent := range extents {
+		byteCount += extent.Length
+	}
+	return byteCount
+}
+
+func getSlabPath(directory string, slab int) string {
+	return filepath.Join(directory, strconv.Itoa(slab))
+}
+
+// GetFreeBytes returns the space that Allocate and Shrink can take.
+func (a *Arena) GetFreeBytes() int64 { return a.freeBytes.Load() }
+
+// ListFree returns the free extents by address.
+func (a *Arena) ListFree() []Extent {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.free)
+}
+
+func (a *Arena) newAllocation(extent Extent) *Allocation {
+	allocation := &Allocation{Extent: extent, arena: a}
+	allocation.Retain()
+	return allocation
+}
+
+// Allocate returns the outermost free extent of byteCount bytes that begins at minAddress or later, or nil.
+func (a *Arena) Allocate(byteCount, minAddress int64) *Allocation {
+	length := AlignLength(byteCount)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	index := slices.IndexFunc(a.free, func(extent Extent) bool { return extent.Length >= length && extent.Address >= minAddress })
+	if index < 0 || length <= 0 {
+		return nil
+	}
+	found := a.free[index]
+	if a.free[index] = found.slice(length, found.Length-length); found.Length == length {
+		a.free = slices.Delete(a.free, index, index+1)
+	}
+	a.freeBytes.Add(-length)
+	return a.newAllocation(found.slice(0, length))
+}
+
+func (a *Arena) addFree(added Extent) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.freeBytes.Add(added.Length)
+	end := sort.Search(len(a.free), func(index int) bool { return a.free[index].Address > added.Address })
+	first := end
+	if end < len(a.free) && added.IsFollowedBy(a.free[end]) {
+		added.Length, end = added.Length+a.free[end].Length, end+1
+	}
+	if first > 0 && a.free[first-1].IsFollowedBy(added) {
+		first--
+		added = a.free[first].slice(0, a.free[first].Length+added.Length)
+	}
+	a.free = slices.Replace(a.free, first, end, added)
+}
+
+// Shrink gives the innermost byteCount free bytes back to the file system, or all that are free.
+func (a *Arena) Shrink(byteCount int64) error {
+	a.mutex.Lock()
+	var taken []Extent
+	a.free, taken = splitInnermost(a.free, AlignLength(byteCount))
+	a.freeBytes.Add(-sumLengths(taken))
+	a.mutex.Unlock()
+	err := punchHoles(taken, func(slab int) string { return getSlabPath(a.directory, slab) }, a.monitor)
+	if err != nil {
+		for _, extent := range taken {
+			a.addFree(extent) // A later call tries again. Writing to a hole is harmless.
+		}
+	}
+	return err
+}
+
+// splitInnermost divides extents, which are sorted by address, before their last byteCount bytes.
+func splitInnermost(extents []Extent, byteCount int64) (outer, inner []Extent) {
+	for byteCount > 0 && len(extents) > 0 {
+		last := &extents[len(extents)-1]
+		length := min(last.Length, byteCount)
+		inner, byteCount = append(inner, last.slice(last.Length-length, length)), byteCount-length
+		if last.Length -= length; last.Length == 0 {
+			extents = extents[:len(extents)-1]
+		}
+	}
+	return extents, inner
+}
+
+// GetPath returns the path of the slab.
+func (a *Allocation) GetPath() string { return getSlabPath(a.arena.directory, a.Slab) }
+
+// Retain adds a reference.
+func (a *Allocation) Retain() { a.references.Add(1) }
+
+// Release drops a reference. The allocation may be nil.
+func (a *Allocation) Release() {
+	if a != nil && a.references.Add(-1) == 0 {
+		a.arena.addFree(a.Extent)
+	}
+}
+
+// listSlabExtents returns the ranges that the slabs have on the disk. removesTemporary frees what an interrupted Reserve left.
+func listSlabExtents(directory string, removesTemporary bool, monitor Monitor) (extents []Extent, err error) {
+	end := monitor()
+	entries, err := os.ReadDir(directory)
+	if end(); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if slab, parseErr := strconv.Atoi(entry.Name()); parseErr == nil && err == nil {
+			extents, err = appendExtents(extents, path, slab, monitor)
+		} else if removesTemporary && filepath.Ext(path) == temporarySuffix {
+			end := monitor()
+			err = errors.Join(err, os.Truncate(path, 0), os.Remove(path))
+			end()
+		}
+	}
+	return extents, err
+}
