@@ -28,6 +28,8 @@ type Sequence struct {
 	UseCount uint8
 	// IsTentative marks the rendition with which an adaptive player starts.
 	IsTentative bool
+	// Switches is set for a rung of a ladder.
+	Switches selection.SwitchForecast `cbor:",omitzero"`
 }
 
 // knownWindow is a window that nodes hold for a reader.
@@ -151,7 +153,7 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 		return 1
 	}
 	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative, Jitter: 2*o.selector.Random.Float64() - 1}
-	run.IsReplica = isReplica(selected)
+	run.IsReplica, run.Switches = isReplica(selected), o.sequence.Switches
 	return selection.PlanWindow(selected, run)
 }
 

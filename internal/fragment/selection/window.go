@@ -27,8 +27,9 @@ const (
 	// unansweredBacklog, in seconds, ranks a server that has not reported behind those that have.
 	unansweredBacklog = 60.0
 	// The earliest hedge of an urgent window rises to saturatedHedgeDelay between busyUtilization and
-	// saturatedUtilization, where the disk time of earlier hedges would cost viewers.
-	saturatedHedgeDelay, saturatedUtilization = 300 * time.Millisecond, 0.9
+	// saturatedUtilization, where the disk time of earlier hedges would cost viewers. Most hiccups end before
+	// it, and a start that is hedged then still takes well under 2 s.
+	saturatedHedgeDelay, saturatedUtilization = 700 * time.Millisecond, 0.9
 	// A window is hedged this long after twice its expected time, because seek order may delay it.
 	seekOrderDelay = 3 * time.Second
 )
@@ -132,6 +133,8 @@ type Run struct {
 	IsReplica bool
 	// IsTentative means that the reader often changes to another run after a few blocks.
 	IsTentative bool
+	// Switches tells more exactly when it does, unless it is zero.
+	Switches SwitchForecast
 	// Jitter is a random value from -1 to 1.
 	Jitter float64
 }
@@ -194,6 +197,11 @@ func ComputeWindowLength(disk BlockReport, run Run) int {
 	sampled := min(remaining, 16)
 	blockBytes := float64(run.sumBytes(sampled)) / float64(sampled)
 	length := disk.SizeFactor / math.Sqrt(blockBytes)
+	if run.Switches != (SwitchForecast{}) && disk.SecondsPerByte > 0 {
+		run.IsTentative = false
+		maxLength := min(length*(1+run.Jitter*maxJitter), getTransferLimit(disk, run, blockBytes), MaxWindowBlocks)
+		return run.limitLength(planAroundSwitches(disk, run, blockBytes, max(1, int(math.Round(maxLength)))))
+	}
 	length = min(length, float64(findCheapestLength(disk, blockBytes, 1)), getTransferLimit(disk, run, blockBytes))
 	length *= 1 + run.Jitter*maxJitter
 	if length < 2 {
@@ -251,7 +259,7 @@ func GetWindowHedgeDelay(selected []Candidate, windowBytes int64, priority ReadP
 	switch {
 	case priority.IsUrgent():
 		earliest := time.Duration(computeLoadFactor(utilization, busyUtilization, saturatedUtilization) * float64(saturatedHedgeDelay))
-		return min(max(delay, earliest), UrgentSlack/4)
+		return max(min(delay, UrgentSlack/4), earliest)
 	case priority.HasDeadline:
 		return max(min(2*expected+seekOrderDelay, priority.Slack-UrgentSlack), min(delay, UrgentSlack/4))
 	}
