@@ -38,6 +38,7 @@ func (w *Writer) syncFile() error {
 	if size := w.header.getFileSize(); w.allocatedBytes.Load() > size {
 		_ = unix.Ftruncate(w.file.GetDescriptor(), size) // A failure only wastes space.
 	}
+	writeManifestLocator(w.file, &w.header)
 	return w.file.Sync()
 }
 

@@ -21,6 +21,7 @@ type handle struct {
 	hasHeader  bool // if false, only the header's Key is set
 	file       File
 	entry      entry
+	locator    manifestLocator
 	references atomic.Int32
 	idleChecks atomic.Int32 // calls of CloseStaleFiles since the last read
 	// sizeErr is set if the file's size differs from the header's. Its intact blocks stay readable.

@@ -25,6 +25,9 @@ func (s *Store) openIdleFile(key video.CopyKey) {
 	if err != nil {
 		return // openCopy has recorded any damage.
 	}
+	if !opened.hasHeader && !key.IsReplica() {
+		opened.locator = readManifestLocator(opened.file)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	packed := packKey(key)

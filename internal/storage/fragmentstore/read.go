@@ -79,6 +79,11 @@ func (s *Store) LocateCachedBlock(blocks Range) (block nonblock.FileRange, found
 // ReadRange returns blocks, whose checksums the reader verifies, or a verified manifest. Errors
 // other than ErrNotFound and ErrDamaged are transient.
 func (s *Store) ReadRange(requested Range) (data *buffer.Buffer, usage Usage, err error) {
+	if requested.Manifest {
+		if data, isCached, err := s.readLocatedManifest(requested.Key); data != nil || err != nil {
+			return data, Usage{IsManifest: true, IsCached: isCached}, err
+		}
+	}
 	handle, err := s.acquireHandle(requested.Key, requested.Manifest || requested.VideoIDLength == 0, &usage)
 	if err != nil {
 		return nil, usage, err

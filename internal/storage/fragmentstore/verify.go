@@ -55,6 +55,10 @@ func (s *Store) Verify(key video.CopyKey, scheduler Scheduler) (videoID string, 
 			return handle.VideoID, err
 		}
 	}
+	disk := s.disks[handle.entry.diskIndex]
+	slot := disk.calls.begin(disk.root, 0, hungWriteTimeout)
+	writeManifestLocator(handle.file, &handle.header) // Earlier releases wrote none.
+	disk.calls.end(slot)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.index.isCurrent(key, handle.entry) {
