@@ -51,6 +51,10 @@ func (s *server) maintainWindows(ctx context.Context) {
 
 func (h *readHandler) describeBlock(request *readahead.Request) selection.BlockReport {
 	report := h.windows.Describe(request)
+	// Admission counts on the hits of flash, because they last. So do those of assigned memory.
+	if report.Location == selection.InMemory && h.windows.Cache.IsPinned(request.Key, request.Offset) {
+		report.Location = selection.OnFlash
+	}
 	if _, flash := (*server)(h).getFlash(request.Key); flash != nil {
 		report.AddCache(selection.OnFlash, request.Length, func(length int) int { return flash.CountCached(request.Key, request.Offset, length) })
 	}
