@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/download"
@@ -53,6 +54,7 @@ type Server struct {
 	admission *admission.Controller
 	metrics   *metrics
 	report    reportBuilder
+	switches  selection.SwitchModel
 
 	lacksDescriptors atomic.Bool
 
