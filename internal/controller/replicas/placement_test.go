@@ -89,6 +89,6 @@ func TestReplicasNeedSeeksAndFreeSpace(t *testing.T) {
 	require.Empty(t, o.findObstacle(&disks))
 
 	view = newView(1)
-	setFreeBytes(view.Registered[0], 4e7)
-	require.Contains(t, o.findObstacle(new(summarizeFleet(view, hardDisk))), "free space of 5%")
+	setFreeBytes(view.Registered[0], 2e7)
+	require.Contains(t, o.findObstacle(new(summarizeFleet(view, hardDisk))), "free space of 3%")
 }

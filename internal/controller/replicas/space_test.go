@@ -11,7 +11,7 @@ import (
 )
 
 func TestBudgetIsTheFreeSpaceWithinTheOperatorsLimit(t *testing.T) {
-	const storedBytes, nodeSpaceBytes = 4e9, 0.95e9 / 1.05
+	const storedBytes, nodeSpaceBytes = 4e9, 0.97e9 / 1.03
 	view := newView(4)
 	getBudget := func(fraction *float64) float64 {
 		o := New(Config{IsEnabled: true, BudgetFraction: fraction, GetCrowdBytes: func() int64 { return 0 }})

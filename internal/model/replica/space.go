@@ -2,7 +2,7 @@ package replica
 
 const (
 	// SpareFraction of the bytes of all its files stays unused on a server that receives replicas.
-	SpareFraction = 0.05
+	SpareFraction = 0.03
 	// The controller assigns these fractions of a node's flash, and of the memory that windows leave. The
 	// node's own cache keeps the rest, for sudden demand.
 	AssignedFlashFraction, AssignedMemoryFraction = 0.98, 0.95
