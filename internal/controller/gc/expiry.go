@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -96,12 +97,13 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		entryCount += requestCount
 	}
 	var deletionsErr error
+	changesErr := c.config.Catalog.ExpireChanges(ctx, shardIndex, now, changelog.MaxEntryCount)
 	if includesTombstones && !isSuspended {
 		var deletionCount int
 		deletionCount, deletionsErr = c.config.Catalog.ExpireDeletions(ctx, shardIndex, auditedAt)
 		entryCount += deletionCount
 	}
-	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, updates.Wait())
+	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, changesErr, updates.Wait())
 }
 
 // getOldestAuditTime returns the time, at most now, by which tombstones and deletions expire. A node that has been

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -46,10 +47,10 @@ func TestCurrentVersionSurvivesWhatAPurgeOfAnEarlierReleaseHasLeft(t *testing.T)
 	evidence := evidenceSet{}
 	evidence.addMarker(1, new(catalog.NewRecordMarker(second)), false)
 	for _, deletionOrder := range []uint64{0, second.GetCommitOrder()} {
-		state := &catalog.VideoState{ID: "pilot", DeletionOrder: deletionOrder, Versions: []*catalog.VersionState{{Placement: video.Placement{Record: *first}}}}
+		state := &catalog.VideoState{ID: "pilot", Deletions: schema.Deletions{ErasureOrder: deletionOrder}, Versions: []*catalog.VersionState{{Placement: video.Placement{Record: *first}}}}
 		recovery := planner.planVideo(state, evidence["pilot"])
 		require.Empty(t, recovery.Removed)
-		require.LessOrEqual(t, recovery.DeletionOrder, deletionOrder)
+		require.LessOrEqual(t, recovery.Deletions.ErasureOrder, deletionOrder)
 	}
 }
 

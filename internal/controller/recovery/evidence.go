@@ -19,6 +19,8 @@ type videoEvidence struct {
 	// deletionOrder is that of the last deletion, and provenDeletionOrder that of the last one
 	// whose marker has DeletesEarlierVersions.
 	deletionOrder, provenDeletionOrder uint64
+	// trashOrder is that of the last delete into the trash, which those two omit.
+	trashOrder uint64
 	// takedownOrder is that of the last deletion whose marker has NeedsNotices.
 	takedownOrder uint64
 	// takedowns has the deletes during rebuilds.
@@ -56,7 +58,7 @@ type versionEvidence struct {
 	copies         []markedCopy         // that are stored
 	// unmarkedHomes have their files but no marker. The videoPlanner sets them.
 	unmarkedHomes []markedCopy
-	// reorderedRecord, which the videoPlanner sets too, is a retained record whose raised order no marker has yet.
+	// reorderedRecord, which the videoPlanner sets too, is a retained record whose raised order or Deletion no marker has yet.
 	reorderedRecord *video.Record
 }
 
@@ -97,12 +99,17 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 			evidence.versions[version] = &versionEvidence{firstIncarnation: math.MaxUint64, copies: make([]markedCopy, 0, video.TotalFragments)}
 		}
 		evidence.versions[version].addMarker(node, marker, isStored)
+		if record := evidence.versions[version].record; record != nil && !record.Deletion.IsZero() {
+			evidence.trashOrder = max(evidence.trashOrder, record.GetCommitOrder())
+		}
 	}
 	if marker.IsDiscarded {
 		return
 	}
 	evidence.denyList = video.SelectLaterDenyList(evidence.denyList, marker.DenyList)
-	if marker.IsDeleted {
+	if marker.IsTrash {
+		evidence.trashOrder = max(evidence.trashOrder, marker.CommitOrder)
+	} else if marker.IsDeleted {
 		evidence.deletionOrder = max(evidence.deletionOrder, marker.CommitOrder)
 	}
 	if marker.DeletesEarlierVersions {
@@ -112,9 +119,8 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 		evidence.takedownOrder = max(evidence.takedownOrder, marker.CommitOrder)
 	}
 	if marker.TakedownAfter != nil {
-		if key := (takedownKey{*marker.TakedownAfter, marker.HasReservedIncarnations}); marker.NeedsNotices || evidence.takedowns[key] == nil {
-			setEntry(&evidence.takedowns, key, &catalog.Takedown{NeedsNotices: marker.NeedsNotices})
-		}
+		key := takedownKey{*marker.TakedownAfter, marker.HasReservedIncarnations}
+		setEntry(&evidence.takedowns, key, mergeTakedowns(evidence.takedowns[key], newTakedown(marker)))
 	}
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)

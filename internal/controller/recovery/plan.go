@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 type copyPresence int
@@ -46,7 +47,12 @@ type mergedVersion struct {
 	isRemoved           bool
 	// mayBeDeleted means that its order precedes a deletion.
 	mayBeDeleted bool
-	hidings      map[uint64]*video.Hiding // of its video
+	// isTrashed means that its order precedes a delete into the trash. An undelete of a later version may have restored it.
+	isTrashed bool
+	// deletion and trashExpiresAt, which planTrash sets, are those that its record must have.
+	deletion       video.Deletion
+	trashExpiresAt time.Time
+	hidings        map[uint64]*video.Hiding // of its video
 }
 
 func (v *mergedVersion) getRecord() *video.Record {
@@ -71,14 +77,15 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 		versions = append(versions, &mergedVersion{versionEvidence: marked, version: version, stored: storedVersions[version]})
 	}
 	// A first version proves the deletion before it, whose gateway may have died before it wrote markers.
-	provenOrder := evidence.provenDeletionOrder
+	// A delete into the trash has stored its markers before that upload.
+	provenOrder, hasTrash := evidence.provenDeletionOrder, getTrashOrder(state, evidence) > 0
 	for _, merged := range versions {
-		if merged.stored == nil && merged.record != nil && !merged.record.FirstCreatedAt.IsZero() {
+		if merged.stored == nil && merged.record != nil && !merged.record.FirstCreatedAt.IsZero() && !hasTrash {
 			provenOrder = max(provenOrder, uint64(merged.record.FirstCreatedAt.UnixNano())-1)
 		}
 	}
 	// The catalog's deletion precedes its current version, whatever their orders are.
-	recordedOrder := state.DeletionOrder
+	recordedOrder := state.ErasureOrder
 	if current := state.GetCurrent(); current != nil && current.GetCommitOrder() <= recordedOrder {
 		recordedOrder = 0
 	}
@@ -96,16 +103,17 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 		_, isRetired := p.retiredCopies[merged.version]
 		// v0.5.0 could give an upload after a deletion a lower order, so the order needs one of three proofs.
 		merged.mayBeDeleted = merged.order > 0 &&
-			(merged.order <= max(provenOrder, evidence.deletionOrder, recordedOrder) || merged.stored == nil && merged.order <= state.DeletionOrder)
+			(merged.order <= max(provenOrder, evidence.deletionOrder, recordedOrder) || merged.stored == nil && merged.order <= state.ErasureOrder)
 		precedesDeletion := merged.mayBeDeleted && (merged.order <= provenOrder ||
 			record != nil && !record.FirstCreatedAt.IsZero() || // A later release has committed it.
-			merged.stored != nil && evidence.deletionOrder > state.DeletionOrder) // The catalog had it before the deletion.
-		merged.isRemoved = merged.isDeleted() || precedesDeletion || state.Takedown != nil || state.RemovalOrders[merged.version] > 0 || isRetired && merged.stored == nil
+			merged.stored != nil && evidence.deletionOrder > state.ErasureOrder) // The catalog had it before the deletion.
+		merged.isRemoved = merged.isDeleted() || precedesDeletion || state.Takedown != nil && state.Takedown.Deletion.IsZero() || state.RemovalOrders[merged.version] > 0 || isRetired && merged.stored == nil
 		// The marker of a purge comes with its successor's. If that has a lower order, a rebuild has undone the last commit.
 		// The catalog's removals have successors too. v0.6.0 purged an ambiguous version by a retirement alone.
 		isPurged := merged.removalOrder > 0 || state.RemovalOrders[merged.version] > 0 || isRetired && merged.stored == nil && state.GetCurrent() != nil
 		hasSuccessor := merged.isRemoved && isPurged && !merged.mayBeDeleted
-		if merged.currentOrder > 0 && !hasSuccessor && (newest == nil || merged.currentOrder > newest.currentOrder) {
+		merged.isTrashed = hasTrash && (state.Takedown != nil || merged.order <= getTrashOrder(state, evidence))
+		if merged.currentOrder > 0 && !hasSuccessor && !merged.isTrashed && (newest == nil || merged.currentOrder > newest.currentOrder) {
 			newest = merged
 		}
 	}
@@ -122,7 +130,7 @@ func (p *videoPlanner) findTakedown(state *catalog.VideoState, evidence *videoEv
 	for key, marked := range evidence.takedowns {
 		isPending := key.hasReservedIncarnations && key.after >= *p.rebuiltIncarnation || key.after == *p.rebuiltIncarnation && !p.mayHaveDroppedIncarnation
 		if isPending {
-			takedown, after = &catalog.Takedown{NeedsNotices: marked.NeedsNotices || takedown != nil && takedown.NeedsNotices}, max(after, key.after)
+			takedown, after = mergeTakedowns(takedown, marked), max(after, key.after)
 		}
 	}
 	if takedown == nil || !p.mayLackRosters {
@@ -144,15 +152,16 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 	state.Takedown = cmp.Or(state.Takedown, p.findTakedown(state, evidence))
 	versions, newest := p.mergeVersions(state, evidence)
 	planMissingMarkers(state, evidence, versions)
-	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder, UsedRequests: slices.Collect(maps.Values(evidence.usedRequests))}
-	if !evidence.hasMarkers {
+	recovery := catalog.VideoRecovery{Deletions: schema.Deletions{ErasureOrder: evidence.deletionOrder}, UsedRequests: slices.Collect(maps.Values(evidence.usedRequests))}
+	if !evidence.hasMarkers && state.TrashOrder == 0 {
 		return recovery
 	}
+	p.planTrash(&recovery, state, evidence, versions, newest)
 	// Without a newest version the others keep their roles, and those without a record stay ambiguous.
 	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true, 0)
 	if newest != nil && newest.isRemoved {
 		// A version that was removed without a successor was deleted.
-		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
+		recovery.Deletions.ErasureOrder = max(recovery.Deletions.ErasureOrder, newest.currentOrder)
 	}
 	var takenDown *mergedVersion // the version that a delete during a rebuild has found current
 	for _, merged := range versions {
@@ -164,6 +173,8 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 			if needsNotice && merged.getRecord() != nil && (takenDown == nil || merged.order > takenDown.order) {
 				takenDown = merged
 			}
+		case merged.isTrashed:
+			p.planRecord(&recovery, merged, false, 0)
 		case merged == newest:
 		case hasNewest:
 			p.planRecord(&recovery, merged, false, getRaisedOrder(merged, versions, newest.getRecord().FirstCreatedAt))
@@ -172,7 +183,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		}
 	}
 	if takenDown != nil {
-		if notice := catalog.NewMarkerNotice(catalog.EventVideoDeleted, takenDown.getRecord(), 0); evidence.notices[notice.ID].ID == 0 {
+		if notice := videostate.NewMarkerNotice(videostate.EventVideoDeleted, takenDown.getRecord(), 0); evidence.notices[notice.ID].ID == 0 {
 			recovery.Notices = append(recovery.Notices, *notice)
 		}
 	}
@@ -216,8 +227,8 @@ func planMissingMarkers(state *catalog.VideoState, evidence *videoEvidence, vers
 			evidence.unmarkedVersions = append(evidence.unmarkedVersions, merged.stored)
 		}
 	}
-	if state.Takedown != nil && highestOrder > evidence.deletionOrder {
-		evidence.raisedDeletion = new(state.NewDeletionMarker(highestOrder))
+	if state.Takedown != nil && state.Takedown.Deletion.IsZero() && highestOrder > evidence.deletionOrder {
+		evidence.raisedDeletion = new(state.NewDeletionMarker(highestOrder, false))
 	}
 }
 
@@ -241,6 +252,9 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 		stored = &catalog.VersionState{Placement: video.Placement{Record: *merged.record}}
 	}
 	record := stored.Record
+	if latest := merged.getLatestRecord(); latest.Lifecycle != record.Lifecycle {
+		record.Lifecycle, record.Generation = latest.Lifecycle, latest.Generation
+	}
 	homes, possibleCount := p.recoverHomes(&stored.Placement, merged.versionEvidence, merged.stored != nil)
 	// So few files may be what is left of a version whose deletion is older than its markers' retention.
 	if merged.stored == nil && possibleCount < p.getRequiredHomeCount(merged) {
@@ -253,6 +267,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 			record.ExpiresAt = time.Time{}
 		}
 	}
+	merged.setDeletion(&record)
 	if raisedOrder > 0 {
 		if record.Generation = max(record.Generation, raisedOrder); merged.record.GetCommitOrder() < raisedOrder {
 			merged.reorderedRecord = &record

@@ -24,9 +24,11 @@ const (
 	WriteHide        WriteKind = "hide"
 	WriteRestriction WriteKind = "restriction"
 	WriteDelete      WriteKind = "delete"
-	WriteRollback    WriteKind = "rollback"
-	WriteUpload      WriteKind = "upload"
-	WritePurge       WriteKind = "purge"
+	// WriteAvailability restricts the availability. A lost extension is not listed.
+	WriteAvailability WriteKind = "availability"
+	WriteRollback     WriteKind = "rollback"
+	WriteUpload       WriteKind = "upload"
+	WritePurge        WriteKind = "purge"
 )
 
 // LostWrite is in the markers of retired nodes, but not in the catalog. The client may or may not have received its acknowledgement.
@@ -46,6 +48,7 @@ type LostWrite struct {
 	record           *video.Record
 	previousPatterns []string
 	deletionOrder    uint64
+	trashRetention   time.Duration
 }
 
 // IsTakedown reports whether the write removes content.
@@ -154,9 +157,14 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 			if write.IsCurrent && (merged.mayBeDeleted || merged == newest || newest == nil) {
 				write.Kind, write.deletionOrder = WriteDelete, max(evidence.deletionOrder, merged.order)
 			}
+		case merged.stored != nil && merged.stored == current && merged.isTrashed:
+			write.Kind, write.IsCurrent, order = WriteDelete, true, evidence.trashOrder
+			write.deletionOrder, write.trashRetention = order, catalog.RecoveredRetention
+		case merged.stored != nil && merged.stored == current && merged == newest && merged.getLatestRecord().Availability.Restricts(current.Availability):
+			write.Kind, write.record = WriteAvailability, merged.getLatestRecord()
 		case merged.stored != nil && merged == newest && current != nil && merged.stored != current:
 			write.Kind = WriteRollback
-		case merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && len(merged.copies) > 0:
+		case merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && !merged.isTrashed && len(merged.copies) > 0:
 			write.Kind = WriteUpload
 			write.record, write.FragmentCount = locateFragments(planner, merged)
 			if merged.patternChange != nil {
@@ -171,10 +179,13 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		write.WrittenAt = time.Unix(0, int64(order)).UTC()
 		writes = append(writes, write)
 	}
-	kinds := []WriteKind{WriteDelete, WriteRollback, WriteUpload, WritePurge}
+	kinds := []WriteKind{WriteDelete, WriteAvailability, WriteRollback, WriteUpload, WritePurge}
 	slices.SortStableFunc(writes, func(a, b LostWrite) int { return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind) })
-	if len(writes) > 0 && writes[0].Kind == WriteDelete { // It removes the retained versions too.
-		writes = slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WritePurge || write.Kind == WriteRollback })
+	if len(writes) > 0 && writes[0].Kind == WriteDelete { // Without the trash, it removes the retained versions too.
+		trashRetention := writes[0].trashRetention
+		writes = slices.DeleteFunc(writes, func(write LostWrite) bool {
+			return write.Kind == WritePurge && trashRetention == 0 || write.Kind == WriteRollback
+		})
 	}
 	return append(hides, writes...)
 }
@@ -225,7 +236,12 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, isUnchanged 
 	case WriteRestriction:
 		return s.restrictPatterns(ctx, write)
 	case WriteDelete:
-		return s.catalog.SalvageDelete(ctx, write.ID, isUnchanged, write.deletionOrder)
+		return s.catalog.SalvageDelete(ctx, write.ID, isUnchanged, write.deletionOrder, write.trashRetention)
+	case WriteAvailability:
+		_, err = s.catalog.EditAvailability(ctx, write.ID, isUnchanged, func(availability *video.Availability) error {
+			*availability = write.record.Availability
+			return nil
+		})
 	case WriteRollback:
 		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, catalog.RecoveredRetention)
 	case WritePurge:

@@ -143,6 +143,9 @@ func (e *videoEvidence) supersedes(marker *video.Marker) bool {
 		return false
 	case marker.PatternChange != nil:
 		return marker.PatternChange.Order < version.patternChange.Order
+	case len(marker.Record) > 0 && version.record != nil && !version.record.Deletion.IsZero():
+		record, err := catalog.DecodeMarkerRecord(marker)
+		return err != nil || record.Deletion.IsZero() || video.IsLaterCommit(version.record.GetCommitOrder(), record.GetCommitOrder())
 	default:
 		return len(marker.Record) > 0 && video.IsLaterCommit(version.commitOrder, marker.CommitOrder)
 	}

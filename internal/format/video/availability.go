@@ -41,9 +41,15 @@ type Availability struct {
 	Period
 	// IsWithdrawn overrides the period. No upload resets it.
 	IsWithdrawn bool `cbor:",omitempty"`
-	// Order is the commit order of the last change.
-	Order uint64 `cbor:",omitempty"`
 }
+
+// Equal reports whether both allow the same times for the same reasons.
+func (a Availability) Equal(other Availability) bool {
+	return a.IsWithdrawn == other.IsWithdrawn && a.From.Equal(other.From) && a.Until.Equal(other.Until)
+}
+
+// IsZero reports whether a always allows playback.
+func (a Availability) IsZero() bool { return a.Equal(Availability{}) }
 
 // Allows reports whether viewers may play at now.
 func (a Availability) Allows(now time.Time) bool {

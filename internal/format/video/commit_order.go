@@ -30,3 +30,6 @@ func (r *Record) GetMaxPredecessorOrder() uint64 {
 // IsLaterCommit reports whether order belongs to a commit or rollback after earlierOrder, and not merely
 // to a later placement.
 func IsLaterCommit(order, earlierOrder uint64) bool { return order >= earlierOrder+commitOrderStep/2 }
+
+// GetMaxPlacementOrder returns the highest order that changes of the placement can give r.
+func (r *Record) GetMaxPlacementOrder() uint64 { return r.GetCommitOrder() + commitOrderStep/2 }

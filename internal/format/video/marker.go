@@ -46,6 +46,10 @@ type Marker struct {
 	Request *UsedRequest `cbor:"16,keyasint,omitempty"`
 	// DenyList is the whole list of VideoID after a change.
 	DenyList *DenyList `cbor:"17,keyasint,omitempty"`
+	// IsTrash, with IsDeleted and without a version, means that the versions up to CommitOrder are in the trash.
+	IsTrash bool `cbor:"18,keyasint,omitempty"`
+	// Availability is that of Record, if the write has changed the period of an existing video.
+	Availability *Availability `cbor:"19,keyasint,omitempty"`
 	// HasReservedIncarnations, with TakedownAfter, means that every later rebuild leaves a higher incarnation in the rosters.
 	// After a marker of v0.7.0, a downgrade may have dropped that.
 	HasReservedIncarnations bool `cbor:"30,keyasint,omitempty"`

@@ -8,7 +8,7 @@ import (
 )
 
 var markerWithAllFields = Marker{
-	Key: CopyKey{Version: Version{1, 2}, Fragment: 3, ID: 4}, VideoID: "pilot", CommitOrder: 5, IsDeleted: true, Record: []byte("record"), WrittenAt: 6,
+	Key: CopyKey{Version: Version{1, 2}, Fragment: 3, ID: 4}, VideoID: "pilot", CommitOrder: 5, IsDeleted: true, IsTrash: true, Availability: &Availability{IsWithdrawn: true}, Record: []byte("record"), WrittenAt: 6,
 	PatternChange: &PatternChange{Order: 7, Patterns: []string{"poster.jpg"}}, DeletesEarlierVersions: true, NeedsNotices: true, Notice: &MarkerNotice{ID: 8}, RemovalOrder: 9, Hiding: &Hiding{ID: 10},
 	Incarnation: new(uint64(11)), IsDiscarded: true, TakedownAfter: new(uint64), Request: &UsedRequest{ID: Version{12}, UsedAt: 13},
 	DenyList: &DenyList{Sequence: 1, Entries: []DenyEntry{{Pattern: "a"}}}, HasReservedIncarnations: true, IsMove: true, ReservingHistory: 14,

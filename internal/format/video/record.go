@@ -61,8 +61,9 @@ type Record struct {
 	FirstCreatedAt time.Time
 	// SourceName is the name whose hash ends the ID, or empty; see SelectSourceName. Later versions inherit it.
 	SourceName string `cbor:",omitempty"`
-	// ExpiresAt is zero for the current version. A replaced version is retained until then.
+	// ExpiresAt is zero for the current version. A replaced or deleted version is retained until then.
 	ExpiresAt time.Time
+	Lifecycle `cbor:"Lifecycle,omitzero"`
 	// ReplicaSection is the catalog's encoding of a Placement's runs and read replicas. It is here so
 	// that every transaction that rewrites the record retains them.
 	ReplicaSection string `cbor:"-"`
@@ -75,7 +76,13 @@ type Placement struct {
 	Extras []Copy
 	// Runs is nil until the controller has read them from the manifest, and empty if nothing can have a replica.
 	Runs []Run `cbor:"-"`
+	// Only the catalog's lookup of a retained version sets these. VideoOrder is the commit order of the current version, or of the delete.
+	IsTrashed  bool   `cbor:"-"`
+	VideoOrder uint64 `cbor:"-"`
 }
+
+// GetVideoOrder returns an order up to which the placement reflects all changes of its video's availability and all deletes.
+func (p *Placement) GetVideoOrder() uint64 { return max(p.VideoOrder, p.GetCommitOrder()) }
 
 // ListCopies returns the home copies in fragment order, followed by the extra copies.
 func (p *Placement) ListCopies() []Copy { return slices.Concat(p.Homes[:], p.Extras) }

@@ -50,7 +50,7 @@ func (s *Service) repeatAfterMove(ctx context.Context, placement *video.Placemen
 		if !errors.Is(err, fetch.ErrUnavailable) {
 			return err
 		}
-		latest, lookupErr := s.Catalog.GetVersion(ctx, placement.Reference())
+		latest, lookupErr := s.Catalog.GetStoredVersion(ctx, placement.Reference())
 		if lookupErr != nil || latest.Generation <= placement.Generation {
 			return err
 		}
@@ -220,7 +220,7 @@ func (l *fileLister) readVersionFiles(ctx context.Context, version *catalog.Vers
 	} else if !found {
 		ctx, cancel := context.WithDeadline(ctx, l.deadline)
 		defer cancel()
-		placement, err := l.Catalog.GetVersion(ctx, version.Record.Reference())
+		placement, err := l.Catalog.GetStoredVersion(ctx, version.Record.Reference())
 		if errors.Is(err, kv.ErrNotFound) {
 			return &packageFiles{}, nil
 		} else if err == nil {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // RecoveredRetention is how long a version that a rebuild or an adoption leaves replaced can be rolled back to.
@@ -76,44 +76,26 @@ func (c *Catalog) restartDrainsOfHomes(ctx context.Context, record *video.Record
 }
 
 func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
-	shard := c.getShard(adopted.ID)
+	shard, reference := c.getShard(adopted.ID), adopted.Reference()
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
-		current, err := shard.readCurrent(ctx, adopted.ID)
+		state, err := shard.readState(ctx, adopted.ID, adopted.Version)
 		if err != nil {
 			return nil, err
 		}
-		if _, err := shard.readVersion(ctx, adopted.Reference()); !errors.Is(err, kv.ErrNotFound) {
+		next, err := state.prepareCommand(c.newCommand(ctx, videostate.Adopt{Record: adopted, MayBeCurrent: mayBeCurrent, RetainFor: RecoveredRetention}, video.Precondition{}))
+		if next.change == nil {
 			return nil, err
 		}
-		removalKey := schema.FormatVersionKey(schema.DeletionPrefix, adopted.Reference())
+		removalKey, order := schema.FormatVersionKey(schema.DeletionPrefix, reference), c.Now().UnixNano()
 		if _, revision, err := shard.ReadRawValue(ctx, removalKey); err != nil {
 			return nil, err
 		} else if revision != 0 {
 			return nil, fmt.Errorf("version %s of video %q has been purged", adopted.Version, adopted.ID)
 		}
-		record := adopted
-		next := &change{conditions: []clientv3.Cmp{
-			kv.HasRevision(schema.FormatVersionKey(schema.ReplacedPrefix, record.Reference()), 0), kv.HasRevision(schema.CurrentPrefix+record.ID, current.revision), kv.HasRevision(removalKey, 0),
-		}}
-		order := c.Now().UnixNano()
-		next.operations = putPublicPatterns(record.Reference(), []string{}, patternOrder{Order: order})
-		retainUntil := c.Now().Add(RecoveredRetention)
-		if current.record != nil && (!mayBeCurrent || record.GetCommitOrder() <= current.record.GetCommitOrder()) {
-			// A rebuild would take a version of a lower order for a deleted one. The current
-			// version lacks FirstCreatedAt after a rollback to an adopted one.
-			record.Generation = max(record.Generation, cmp.Or(schema.EncodeTime(current.record.FirstCreatedAt), current.record.GetMaxPredecessorOrder()), schema.EncodeTime(current.deletedAt)+1)
-			record.ExpiresAt = retainUntil
-			next.operations = append(next.operations, putRecord(&record))
-		} else {
-			if current.orderCreation(&record, c.Now()); current.record == nil && (adopted.FirstCreatedAt.IsZero() || adopted.FirstCreatedAt.After(current.deletedAt)) {
-				record.FirstCreatedAt = adopted.FirstCreatedAt // The version may have playback paths with an earlier time.
-			}
-			record.OrderAfter(current.record, record.CreatedAt)
-			current.swap(next, &record, retainUntil)
-		}
-		markers := append(repeatPatternMarkers(record.Reference(), []string{}, order), NewRecordMarker(&record))
-		next.markers = MarkerBatch{VideoID: record.ID, Markers: markers, Homes: record.Homes[:]}
-		return next, nil
+		next.change.conditions = append(next.change.conditions, kv.HasRevision(removalKey, 0), kv.HasRevision(schema.FormatVersionKey(schema.ReplacedPrefix, reference), 0))
+		next.change.operations = append(next.change.operations, putPublicPatterns(reference, []string{}, patternOrder{Order: order})...)
+		next.change.markers.Markers = append(repeatPatternMarkers(reference, []string{}, order), next.change.markers.Markers...)
+		return next.change, nil
 	})
 }
 
@@ -126,7 +108,7 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 		operations = append(operations, putRemovedVersion(reference, max(commitOrder, schema.EncodeTime(c.Now()))))
 	}
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
-		current, err := shard.readCurrent(ctx, reference.ID)
+		state, err := shard.readState(ctx, reference.ID)
 		if err != nil {
 			return nil, err
 		}
@@ -135,7 +117,7 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 		} else if !errors.Is(err, kv.ErrNotFound) {
 			return nil, err
 		}
-		conditions := []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+reference.ID, current.revision), kv.HasRevision(schema.FormatVersionKey(schema.ReplacedPrefix, reference), 0)}
+		conditions := []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+reference.ID, state.currentRevision), kv.HasRevision(schema.FormatVersionKey(schema.ReplacedPrefix, reference), 0)}
 		return &change{conditions: conditions, operations: operations}, nil
 	})
 }

@@ -158,7 +158,7 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 
 // getLastWriteOrder returns at least the cluster's time of the video's last write, in nanoseconds.
 func (s *VideoState) getLastWriteOrder() uint64 {
-	order := s.DeletionOrder
+	order := s.GetLastOrder()
 	for _, version := range s.Versions {
 		order = max(order, version.GetCommitOrder(), uint64(version.PatternOrder))
 	}

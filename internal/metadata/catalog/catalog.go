@@ -22,6 +22,7 @@ type Catalog struct {
 	confirmsShards bool // see confirmShard
 	markerWriter   MarkerWriter
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
+	trashRetention time.Duration
 	// credentials and memberClient are nil after Connect.
 	credentials  *credentials.Credentials
 	memberClient *http.Client

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // DeleteVideo is DeleteVideoIf without a precondition.
@@ -19,24 +19,26 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 	return c.DeleteVideoIf(ctx, id, video.Precondition{})
 }
 
-// DeleteVideoIf retires the current version, and then removes the retained ones and the premiere. It returns
-// ErrNotFound if there is no current version, after it has finished an interrupted delete.
+// SetTrashRetention makes deletes keep the versions for retention, once all nodes support that. Call it before any write.
+func (c *Catalog) SetTrashRetention(retention time.Duration) { c.trashRetention = retention }
+
+// DeleteVideoIf takes all versions down, and then removes the premiere and, without a trash, the retained versions.
+// It returns ErrNotFound if there is no current version, after it has finished an interrupted delete.
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
-	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition}).runDelete)
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{TrashRetention: c.trashRetention}}).runDelete)
 }
 
 // SalvageDelete is DeleteVideoIf for a delete that retired nodes have recorded at order. It keeps
 // that order, so that their later uploads can still be salvaged.
-func (c *Catalog) SalvageDelete(ctx context.Context, id string, precondition video.Precondition, order uint64) error {
-	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, salvagedOrder: order}).runDelete)
+func (c *Catalog) SalvageDelete(ctx context.Context, id string, precondition video.Precondition, order uint64, trashRetention time.Duration) error {
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{TrashRetention: trashRetention, Order: order}}).runDelete)
 }
 
 type videoDelete struct {
 	*Catalog
 	id           string
 	precondition video.Precondition
-	// salvagedOrder, unless 0, replaces the present time as the order of the deletion.
-	salvagedOrder uint64
+	action       videostate.Delete
 
 	// prepareCommit sets the other fields. retired is nil if the video has no current version.
 	isDuringRebuild bool
@@ -57,8 +59,10 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	ctx = context.WithoutCancel(ctx)
-	err = cmp.Or(d.purgeDeletedVersions(ctx, d.id, d.needsNotices()), d.removeDeletedPremiere(ctx, d.id, true))
+	if ctx = context.WithoutCancel(ctx); d.action.TrashRetention == 0 {
+		err = d.purgeDeletedVersions(ctx, d.id, d.needsNotices())
+	}
+	err = cmp.Or(err, d.removeDeletedPremiere(ctx, d.id, true))
 	if err == nil && d.isDuringRebuild { // The rebuild may have yet to find a later version.
 		return d.rewriteMarkers(ctx, d.id)
 	}
@@ -85,53 +89,42 @@ func (c *Catalog) removeDeletedPremiere(ctx context.Context, id string, followsO
 }
 
 func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
-	shard, now := d.getShard(d.id), d.Now()
-	reads := []clientv3.Op{clientv3.OpGet(schema.CurrentPrefix + d.id), clientv3.OpGet(schema.DeletionPrefix + d.id), clientv3.OpGet(schema.ExtrasPrefix+d.id+"/", clientv3.WithPrefix())}
-	results, err := shard.readComplete(ctx, reads...)
+	if d.action.TrashRetention > 0 {
+		if isSupported, err := d.isUpgradeComplete(ctx); err != nil {
+			return nil, err
+		} else if !isSupported {
+			d.action.TrashRetention = 0
+		}
+	}
+	state, err := d.getShard(d.id).readCurrentState(ctx, d.id)
 	if d.isDuringRebuild = errors.Is(err, registry.ErrRebuilding) && d.precondition == (video.Precondition{}); d.isDuringRebuild {
-		results, err = shard.readComplete(bypassRebuildGate(ctx), reads...)
+		state, err = d.getShard(d.id).readCurrentState(bypassRebuildGate(ctx), d.id)
 	}
 	if err != nil {
 		return nil, err
 	}
-	current, err := decodeCurrent(results[0], results[1])
-	if err != nil {
-		return nil, err
-	}
-	d.retired = current.record
-	if err := d.precondition.Check(d.retired); err != nil {
-		return nil, err
-	}
-
-	next := &change{conditions: []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+d.id, current.revision), kv.HasRevision(schema.DeletionPrefix+d.id, current.deletionRevision)}}
-	order := max(schema.EncodeTime(current.deletedAt), cmp.Or(d.salvagedOrder, schema.EncodeTime(now)))
-	if d.isDuringRebuild {
+	// After a rebuild, a node that it did not read may have a version of the ID.
+	action := d.action
+	if d.retired, action.MayLackVersions = state.Current, d.isDuringRebuild || getHistory(ctx).incarnation > 0; d.isDuringRebuild {
 		if err := checkChallenge(ctx); err != nil {
 			return nil, err
 		}
-		order = max(order, schema.EncodeTime(now.Add(takedownOrderMargin)))
-		if err := d.addTakedown(ctx, next, d.id); err != nil {
-			return nil, err
-		}
-	} else if d.retired == nil && getHistory(ctx).incarnation == 0 {
-		// After a rebuild, a node that it did not read may have a version of the ID, so the deletion is recorded.
-		return nil, nil
+		action.IsStateOutdated, action.Order = true, schema.EncodeTime(d.Now().Add(takedownOrderMargin))
 	}
-	marker := newDeletionMarker(d.id, order)
-	marker.NeedsNotices = len(next.operations) > 0 && d.needsNotices() // with a Takedown
-	if retired := d.retired; retired != nil {
-		stored, err := decodeVersion(results[0][0], results[2])
-		if err != nil {
-			return nil, err
-		}
-		order = max(retired.GetCommitOrder(), order) // No version's CreatedAt exceeds the commit order of the current one.
-		marker = newRemovalMarker(retired.Reference(), getRemovalOrder(retired, now))
-		marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = order, true, newNotice(d.needsNotices(), EventVideoDeleted, retired)
-		next.operations = append(append(next.operations, stored.retire(now).operations...), recordUnfinishedDelete(d.id, now, d.needsNotices()))
-		d.addPurgeNotice(next, d.id, marker.Notice)
-		next.markers.Homes = retired.Homes[:]
+	command := d.newCommand(ctx, action, d.precondition)
+	next, err := state.prepareCommand(command)
+	if next.change == nil {
+		return nil, err
 	}
-	next.markers.VideoID, next.markers.Markers = d.id, []video.Marker{marker}
-	next.operations = append(next.operations, putDeletionOrder(d.id, order))
-	return next, nil
+	if d.retired != nil {
+		next.change.operations = append(next.change.operations, recordUnfinishedDelete(d.id, command.Now, d.needsNotices()))
+	}
+	if !d.isDuringRebuild {
+		return next.change, nil
+	}
+	takedown := Takedown{NeedsNotices: d.needsNotices()}
+	if action.TrashRetention > 0 {
+		takedown.Deletion, takedown.ExpiresAt = video.Deletion{DeletedAt: command.Now, Actor: command.Actor}, command.Now.Add(action.TrashRetention)
+	}
+	return next.change, d.addTakedown(ctx, next.change, d.id, takedown)
 }

@@ -3,7 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -12,36 +12,32 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // DeletionRetention is how long the catalog and the storage nodes remember a deletion.
 const DeletionRetention = 90 * 24 * time.Hour
 
-func putDeletionOrder(id string, order uint64) clientv3.Op {
-	return clientv3.OpPut(schema.DeletionPrefix+id, schema.EncodeValue(schema.DecodeTime(order)))
+func putDeletions(id string, deletions schema.Deletions) clientv3.Op {
+	return clientv3.OpPut(schema.DeletionPrefix+id, schema.EncodeValue(deletions))
 }
 
 func putRemovedVersion(reference video.Reference, order uint64) clientv3.Op {
 	return clientv3.OpPut(schema.FormatVersionKey(schema.DeletionPrefix, reference), schema.EncodeValue(schema.DecodeTime(order)))
 }
 
-func getRemovalOrder(record *video.Record, now time.Time) uint64 {
-	return max(record.GetCommitOrder(), schema.EncodeTime(now))
-}
-
 // GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
-// createdAt. It follows overwrites, but returns ErrNotFound if the ID has been deleted since.
+// createdAt. It follows overwrites, but returns ErrNotFound if that video is deleted.
 func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.Time) (*video.Placement, error) {
 	placement, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(schema.DeletionPrefix+id))
 	if err != nil || createdAt.Equal(placement.CreatedAt) {
 		return placement, err
 	}
-	var deletedAt time.Time
-	if _, err := schema.DecodeOptionalValue(results[0], &deletedAt); err != nil {
+	state := videostate.State{Current: &placement.Record}
+	if _, err := schema.DecodeOptionalValue(results[0], &state.Deletions); err != nil {
 		return nil, err
-	}
-	if !createdAt.After(deletedAt) || createdAt.Before(placement.FirstCreatedAt) {
-		return nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
+	} else if !state.AcceptsLink(createdAt) {
+		return nil, newVideoNotFoundError(id)
 	}
 	return placement, nil
 }
@@ -50,18 +46,24 @@ func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.T
 // number of keys that it scanned. Record.FirstCreatedAt keeps the paths of these videos revoked.
 func (l *Leadership) ExpireDeletions(ctx context.Context, shardIndex int, now time.Time) (keyCount int, err error) {
 	shard := l.shards[shardIndex]
-	err = kv.ScanValues(ctx, shard.Shard, schema.DeletionPrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
+	err = kv.ScanValues(ctx, shard.Shard, schema.DeletionPrefix, func(entry *mvccpb.KeyValue, deletions schema.Deletions) error {
+		deletedAt := schema.DecodeTime(deletions.GetLastOrder())
 		if keyCount++; now.Sub(deletedAt) <= DeletionRetention {
 			return nil
 		}
 		key, id, isOfVersion := string(entry.Key), schema.ParseVideoID(entry.Key), bytes.Count(entry.Key, []byte("/")) > 1
 		attempt := &change{}
 		return l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
-			current, err := shard.readCurrent(ctx, id)
-			if isNeeded := !isOfVersion && current.record != nil && !current.record.FirstCreatedAt.After(deletedAt); err != nil || isNeeded || attempt.wasRejected {
-				return nil, err
+			state, err := shard.readState(ctx, id)
+			if deletions.TrashOrder > 0 && err == nil {
+				state, err = shard.readAllVersions(ctx, id)
 			}
-			conditions := []clientv3.Cmp{kv.HasRevision(key, entry.ModRevision), kv.HasRevision(schema.CurrentPrefix+id, current.revision)}
+			if err != nil || attempt.wasRejected {
+				return nil, err
+			} else if !isOfVersion && (state.Current != nil && !state.Current.FirstCreatedAt.After(deletedAt) || slices.ContainsFunc(state.Retained, state.IsTrashed)) {
+				return nil, nil
+			}
+			conditions := []clientv3.Cmp{kv.HasRevision(key, entry.ModRevision), kv.HasRevision(schema.CurrentPrefix+id, state.currentRevision)}
 			attempt = &change{conditions: conditions, operations: []clientv3.Op{clientv3.OpDelete(key)}}
 			return attempt, nil
 		})

@@ -1,18 +1,14 @@
 package catalog
 
 import (
-	"context"
 	"math/rand/v2"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/schema"
-	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
-
-// denyListFormatLevel is that from which gateways apply a video.DenyList, and storage nodes keep its markers.
-const denyListFormatLevel = 5
 
 // formatDenyListKey returns the key of a video.DenyList. It has the form of the patterns of the zero version,
 // so that every release backs it up and routes it, and no removal of a version deletes it.
@@ -24,15 +20,6 @@ func putDenyList(id string, list *video.DenyList) clientv3.Op {
 	return clientv3.OpPut(formatDenyListKey(id), schema.EncodeValue(list))
 }
 
-// isDenyListSupported reads the registry unless a NodeWatcher has seen the level, because that may not have run yet.
-func (c *Catalog) isDenyListSupported(ctx context.Context) (bool, error) {
-	if c.GetFormatLevel() >= denyListFormatLevel {
-		return true, nil
-	}
-	nodes, err := c.ListNodes(ctx)
-	return cluster.GetLowestFormatLevel(nodes) >= denyListFormatLevel, err
-}
-
 // replaceDenyList advances the order of list, and returns the change that writes it, without conditions. current may be nil.
 func (c *Catalog) replaceDenyList(id string, list *video.DenyList, incarnation uint64, current *video.Record, needsNotice bool) *change {
 	list.Incarnation, list.Sequence = max(list.Incarnation, incarnation), list.Sequence+1
@@ -40,10 +27,10 @@ func (c *Catalog) replaceDenyList(id string, list *video.DenyList, incarnation u
 	marker := &batch.Markers[0]
 	if current != nil { // A marker beside a fragment never expires.
 		if marker.Key.Version, batch.Homes = current.Version, current.Homes[:]; needsNotice {
-			marker.Notice = NewMarkerNotice(EventFilesChanged, current, rand.Int64())
+			marker.Notice = videostate.NewMarkerNotice(videostate.EventFilesChanged, current, rand.Int64())
 		}
 	}
-	return c.addPurgeNotice(&change{operations: []clientv3.Op{putDenyList(id, list)}, markers: batch}, id, marker.Notice)
+	return addPurgeNotice(&change{operations: []clientv3.Op{putDenyList(id, list)}, markers: batch}, id, marker.Notice)
 }
 
 // listDenyListMarkers returns none for a list that is nil or was never stored.
@@ -51,7 +38,7 @@ func listDenyListMarkers(reference video.Reference, list *video.DenyList) []vide
 	if list == nil || list.Sequence == 0 {
 		return nil
 	}
-	marker := newMarker(reference)
+	marker := videostate.NewMarker(reference)
 	marker.DenyList = list
 	return []video.Marker{marker}
 }

@@ -91,7 +91,6 @@ func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(contex
 // because the request may repeat one that v0.7.0 has committed without markers and without a pending write.
 func (c *Catalog) RunRepeatableWrite(ctx context.Context, id string, write func(context.Context) error) error {
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
-		getHistory(ctx).requiresRange = true
 		if err := write(ctx); err != nil || getHistory(ctx).hasPendingWrite.Load() {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // incarnationReservation is the part of a shard that keeps the markers of a lost catalog out of its successor. Until a rebuild ends, no
@@ -23,7 +24,7 @@ func (r *incarnationReservation) reserve(ctx context.Context, c *Catalog, videoI
 		return nil
 	}
 	if state, err := c.ReadControlState(ctx); err != nil || state.IsIncomplete() {
-		marker := newMarker(video.Reference{ID: videoID})
+		marker := videostate.NewMarker(video.Reference{ID: videoID})
 		marker.ReservingHistory = xxh3.HashString(current.id)
 		if err := c.markerWriter(ctx, MarkerBatch{VideoID: videoID, Markers: []video.Marker{marker}, Incarnation: &current.incarnation, RosterLimit: c.GetRosterLimit()}); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // maxMarkerBatchBytes bounds one call of a MarkerWriter, but for its last marker.
@@ -79,7 +80,7 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 
 // CheckMarkerQuorum returns nil if enough storage nodes store a marker that has no effect: that of an expired request.
 func (c *Catalog) CheckMarkerQuorum(ctx context.Context) error {
-	marker := newMarker(video.Reference{ID: video.NewVersion().String()})
+	marker := videostate.NewMarker(video.Reference{ID: video.NewVersion().String()})
 	marker.Request = &video.UsedRequest{}
 	if err := c.writeMarkers(ctx, MarkerBatch{VideoID: marker.VideoID, Markers: []video.Marker{marker}}); err != nil {
 		return fmt.Errorf("%w: too few storage nodes can store markers", kv.ErrUnavailable)
@@ -93,65 +94,42 @@ func (c *Catalog) ListPatternMarkers(ctx context.Context, reference video.Refere
 	return stored.listMarkers(reference), err
 }
 
-// readVersionBatch returns the markers of a record and of its public files.
-func (c *Catalog) readVersionBatch(ctx context.Context, record *video.Record) (MarkerBatch, error) {
-	markers, err := c.ListPatternMarkers(ctx, record.Reference())
-	return MarkerBatch{VideoID: record.ID, Markers: append(markers, NewRecordMarker(record)), Homes: record.Homes[:]}, err
-}
-
 // writeVersionMarkers must run within runConfirmed.
 func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record) error {
-	batch, err := c.readVersionBatch(ctx, record)
+	patterns, err := c.ListPatternMarkers(ctx, record.Reference())
 	if err == nil {
 		err = c.getShard(record.ID).publishWrites(ctx, record.ID)
 	}
 	if err != nil {
 		return err
 	}
-	return c.writeMarkers(ctx, batch)
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: append(patterns, NewRecordMarker(record)), Homes: record.Homes[:]})
 }
 
 // enableMarkerRepair makes ScanWitnessMarkers include a version whose markers may be only on nodes other than its homes,
 // from which no move copies them. It stores an empty list of public files, unless the version has a list.
 func (c *Catalog) enableMarkerRepair(ctx context.Context, reference video.Reference) error {
 	return c.updateVersionIfPresent(ctx, reference, func(ctx context.Context, version *storedVersion) (*change, error) {
-		if stored, err := c.getShard(reference.ID).readPatterns(ctx, reference); err != nil || stored.revision != 0 {
+		next := &change{conditions: []clientv3.Cmp{version.isUnchanged()}}
+		if err := c.getShard(reference.ID).addMarkerRepair(ctx, next, reference); err != nil || len(next.operations) == 0 {
 			return nil, err
 		}
-		return &change{
-			conditions: []clientv3.Cmp{version.isUnchanged(), kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, reference), 0)},
-			operations: putPublicPatterns(reference, []string{}, patternOrder{Order: 1}),
-		}, nil
+		return next, nil
 	})
 }
 
-func newMarker(reference video.Reference) video.Marker {
-	return video.Marker{VideoID: reference.ID, Key: video.CopyKey{Version: reference.Version, Fragment: video.NoFragment}}
+// addMarkerRepair extends next by enableMarkerRepair.
+func (s *shard) addMarkerRepair(ctx context.Context, next *change, reference video.Reference) error {
+	stored, err := s.readPatterns(ctx, reference)
+	if err == nil && stored.revision == 0 {
+		next.conditions = append(next.conditions, kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, reference), 0))
+		next.operations = append(next.operations, putPublicPatterns(reference, []string{}, patternOrder{Order: 1})...)
+	}
+	return err
 }
 
 // NewRecordMarker returns the marker of a committed record.
-func NewRecordMarker(record *video.Record) video.Marker {
-	marker, withoutReplicas := newMarker(record.Reference()), *record
-	if record.ExpiresAt.IsZero() {
-		marker.CommitOrder = record.GetCommitOrder()
-	}
-	withoutReplicas.ReplicaSection = ""
-	marker.Record = []byte(schema.EncodeRecord(&withoutReplicas))
-	return marker
-}
-
-func newRemovalMarker(reference video.Reference, removalOrder uint64) video.Marker {
-	marker := newMarker(reference)
-	marker.IsDeleted, marker.RemovalOrder = true, removalOrder
-	return marker
-}
-
-// newDeletionMarker repeats the last deletion of id. Only its original marker has DeletesEarlierVersions.
-func newDeletionMarker(id string, order uint64) video.Marker {
-	marker := newMarker(video.Reference{ID: id})
-	marker.IsDeleted, marker.CommitOrder = true, order
-	return marker
-}
+func NewRecordMarker(record *video.Record) video.Marker { return videostate.NewRecordMarker(record) }
 
 // DecodeMarkerRecord returns the record in a marker that has one.
 func DecodeMarkerRecord(marker *video.Marker) (*video.Record, error) {
@@ -163,21 +141,24 @@ func DecodeMarkerRecord(marker *video.Marker) (*video.Record, error) {
 }
 
 // NewDeletionMarker returns the marker of a deletion of the video at order.
-func (s *VideoState) NewDeletionMarker(order uint64) video.Marker {
-	marker := newDeletionMarker(s.ID, order)
+func (s *VideoState) NewDeletionMarker(order uint64, isTrash bool) video.Marker {
+	marker := videostate.NewDeletionMarker(s.ID, order, isTrash)
 	marker.NeedsNotices = s.Takedown != nil && s.Takedown.NeedsNotices
 	return marker
 }
 
 func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
-	if order := s.DeletionOrder; order > 0 {
+	if order := s.ErasureOrder; order > 0 {
 		// The deletion may be one of v0.5.0, which could give a later upload a lower order.
 		if s.GetCurrent() != nil {
 			for _, version := range s.Versions {
 				order = min(order, version.GetCommitOrder()-1)
 			}
 		}
-		markers = append(markers, s.NewDeletionMarker(order))
+		markers = append(markers, s.NewDeletionMarker(order, false))
+	}
+	if s.TrashOrder > 0 {
+		markers = append(markers, s.NewDeletionMarker(s.TrashOrder, true))
 	}
 	// Only a prefix may be stored. A record needs its patterns, and a removal the current record.
 	for _, version := range s.Versions {
@@ -187,9 +168,14 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 	if current := s.GetCurrent(); current != nil {
 		markers = append(markers, NewRecordMarker(&current.Record))
 	}
+	for _, version := range s.Versions {
+		if !version.Deletion.IsZero() {
+			markers = append(markers, NewRecordMarker(&version.Record))
+		}
+	}
 	for version, order := range s.RemovalOrders {
 		if version != removalCheckpoint {
-			markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, order))
+			markers = append(markers, videostate.NewRemovalMarker(video.Reference{ID: s.ID, Version: version}, order))
 		}
 	}
 	return markers

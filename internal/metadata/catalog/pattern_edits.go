@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
@@ -122,27 +123,27 @@ func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition vide
 	} else if _, err := schema.DecodeOptionalValue(results[0], &files.DenyList); err != nil {
 		return nil, nil, err
 	}
-	current, retained, err := shard.readVersions(ctx, id)
+	state, err := shard.readAllVersions(ctx, id)
 	if err != nil {
 		return nil, nil, err
-	} else if current.record == nil {
+	} else if state.Current == nil {
 		return nil, nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
-	} else if err := precondition.Check(current.record); err != nil {
+	} else if err := precondition.Check(state.Current); err != nil {
 		return nil, nil, err
-	} else if files.CanExtendDenyList, err = c.isDenyListSupported(ctx); err != nil {
+	} else if files.CanExtendDenyList, err = c.isUpgradeComplete(ctx); err != nil {
 		return nil, nil, err
 	}
-	err = readForEach(ctx, shard, slices.Insert(retained, 0, *current.record), func(record video.Record) []string { return listPatternKeys(record.Reference()) },
-		func(record video.Record, results [][]*mvccpb.KeyValue) error {
+	err = readForEach(ctx, shard, slices.Insert(state.Retained, 0, state.Current), func(record *video.Record) []string { return listPatternKeys(record.Reference()) },
+		func(record *video.Record, results [][]*mvccpb.KeyValue) error {
 			stored, err := decodePatterns(results)
 			stored.denyList = files.DenyList
-			files.Versions = append(files.Versions, VersionPatterns{Record: &record, Patterns: slices.Clone(stored.patterns), stored: stored})
+			files.Versions = append(files.Versions, VersionPatterns{Record: record, Patterns: slices.Clone(stored.patterns), stored: stored})
 			return err
 		})
 	if files.DenyList.Sequence == 0 {
 		files.DenyList.IsIncomplete = slices.ContainsFunc(files.Versions, func(version VersionPatterns) bool { return version.IsEdited() })
 	}
-	return files, []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+id, current.revision), kv.HasNoWriteAfter(schema.PublicPrefix+id+"/", revision)}, err
+	return files, []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+id, state.currentRevision), kv.HasNoWriteAfter(schema.PublicPrefix+id+"/", revision)}, err
 }
 
 // changesDenyList creates a list with the first edit, even an empty one, so that later hides are known to be on it.
@@ -205,7 +206,9 @@ func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit
 	if err != nil {
 		return err
 	}
-	next.conditions = conditions
+	if next.conditions = conditions; len(next.operations) > 0 {
+		next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPublicFiles, files.Versions[0].Record, getActor(ctx), c.Now())}
+	}
 	wasSent := false
 	err = c.updateOnce(ctx, id, &Receipt{}, func(context.Context) (*change, error) {
 		if wasSent {

@@ -19,21 +19,19 @@ import (
 )
 
 const (
-	// pendingSeparator precedes every character of an ID, so the keys are in the order of their IDs.
-	pendingSeparator          = "!"
 	maxConcurrentPublications = 32
 )
 
 func putPendingWrite(batch MarkerBatch) clientv3.Op {
-	return clientv3.OpPut(schema.PendingPrefix+batch.VideoID+pendingSeparator+rand.Text(), schema.EncodeValue(batch))
+	return clientv3.OpPut(schema.PendingPrefix+batch.VideoID+schema.IDSeparator+rand.Text(), schema.EncodeValue(batch))
 }
 
 func getPendingRange(id string) kv.Range {
-	return kv.GetPrefixRange(schema.PendingPrefix + id + pendingSeparator)
+	return kv.GetPrefixRange(schema.PendingPrefix + id + schema.IDSeparator)
 }
 
 func parsePendingID(key []byte) string {
-	id, _, _ := strings.Cut(schema.ParseVideoID(key), pendingSeparator)
+	id, _, _ := strings.Cut(schema.ParseVideoID(key), schema.IDSeparator)
 	return id
 }
 
@@ -140,7 +138,7 @@ func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[st
 func (s *shard) publishWrites(ctx context.Context, id string) error {
 	ranges := []kv.Range{getPendingRange(id)}
 	if getHistory(ctx).requiresRange {
-		ranges = append(ranges, kv.GetPrefixRange(schema.UnspreadPrefix+id+pendingSeparator))
+		ranges = append(ranges, kv.GetPrefixRange(schema.UnspreadPrefix+id+schema.IDSeparator))
 	}
 	return s.forEachPendingVideo(bypassRebuildGate(ctx), ranges, s.publishEntries)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // maxShortPatternBytes bounds the patterns that need no second marker without them.
@@ -65,7 +66,7 @@ func ChecksumPatterns(patterns []string) uint64 {
 
 // newPatternMarkers adds a marker without the patterns if they are long, which fits any transaction.
 func newPatternMarkers(reference video.Reference, patterns []string, order patternOrder) []video.Marker {
-	short := newMarker(reference)
+	short := videostate.NewMarker(reference)
 	short.PatternChange, short.Notice = &video.PatternChange{Order: order.Order, Checksum: ChecksumPatterns(patterns)}, order.Notice
 	full := short
 	full.PatternChange = &video.PatternChange{Order: order.Order, Checksum: short.PatternChange.Checksum, Patterns: patterns}
@@ -137,10 +138,10 @@ func (c *Catalog) GetServedFiles(ctx context.Context, reference video.Reference)
 func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, needsNotice bool, conditions ...clientv3.Cmp) *change {
 	stored.order = patternOrder{Order: max(stored.order.Order+1, c.Now().UnixNano())}
 	if needsNotice && len(stored.patterns) > 0 { // Otherwise no cache can hold a file that is hidden now.
-		stored.order.Notice = NewMarkerNotice(EventFilesChanged, record, stored.order.Order)
+		stored.order.Notice = videostate.NewMarkerNotice(videostate.EventFilesChanged, record, stored.order.Order)
 	}
 	stored.patterns = patterns
-	return c.addPurgeNotice(&change{
+	return addPurgeNotice(&change{
 		conditions: append(conditions, kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, record.Reference()), stored.revision)),
 		operations: putPublicPatterns(record.Reference(), stored.patterns, stored.order),
 	}, record.ID, stored.order.Notice)

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // An empty catalog has the history of one that was never lost, and no pending write.
@@ -21,7 +22,7 @@ func TestWriteIsNotAcknowledgedIfAnEmptyCatalogHasReplacedItsPendingKey(t *testi
 	shard := client.shards[0]
 	require.NoError(t, shard.SetValue(t.Context(), schema.ShardCountKey, schema.EncodeValue(1)))
 	err := client.runConfirmed(t.Context(), "pilot", func(ctx context.Context) error {
-		next := &change{markers: MarkerBatch{VideoID: "pilot", Markers: []video.Marker{newDeletionMarker("pilot", 1)}}}
+		next := &change{markers: MarkerBatch{VideoID: "pilot", Markers: []video.Marker{videostate.NewDeletionMarker("pilot", 1, false)}}}
 		require.NoError(t, shard.update(ctx, func(context.Context) (*change, error) { return next, nil }))
 		_, err := shard.Txn(ctx).Then(clientv3.OpDelete(schema.FirstKey, clientv3.WithRange(schema.LastKey))).Commit()
 		return err
@@ -47,11 +48,11 @@ func TestUndecodablePendingWriteIsReplacedByTheStateOfItsVideo(t *testing.T) {
 		markers = append(markers, batch.Markers...)
 		return nil
 	})
-	_, err := client.shards[0].Txn(ctx).Then(putDeletionOrder("pilot", 7), clientv3.OpPut(getPendingRange("pilot").Start, "\xff")).Commit()
+	_, err := client.shards[0].Txn(ctx).Then(putDeletions("pilot", schema.Deletions{ErasureOrder: 7}), clientv3.OpPut(getPendingRange("pilot").Start, "\xff")).Commit()
 	require.NoError(t, err)
 	for range 2 {
 		_, err = client.GetVideo(ctx, "pilot")
 		require.ErrorIs(t, err, kv.ErrNotFound)
-		require.Equal(t, []video.Marker{newDeletionMarker("pilot", 7)}, markers)
+		require.Equal(t, []video.Marker{videostate.NewDeletionMarker("pilot", 7, false)}, markers)
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
@@ -35,15 +37,32 @@ type Purge struct {
 	PublicVersion *video.Version
 	// CurrentOrder is the commit order of the version that was current. That version and later ones are kept.
 	CurrentOrder uint64
+	// Trash selects the records that were in the trash. The purge removes only those if IsErasure, and otherwise only the others.
+	Trash     videostate.TrashFilter `cbor:",omitzero"`
+	IsErasure bool                   `cbor:",omitempty"`
 }
 
-func (p *Purge) isExcluded(record video.Record) bool {
-	return p.PublicVersion != nil && record.GetPublicVersion() != *p.PublicVersion
+// removal is what the batches of a purge have in common.
+type removal struct {
+	operation    videostate.Operation
+	needsNotices bool
 }
 
-// includesRecord reports whether record was retained at the commit of the purge, and is not excluded.
-func (p *Purge) includesRecord(record video.Record) bool {
-	return !p.isExcluded(record) && record.GetCommitOrder() < p.CurrentOrder
+// newRemoval omits the events of an erasure, because its delete had them.
+func (p *Purge) newRemoval(needsNotices bool) removal {
+	if p.IsErasure {
+		return removal{operation: videostate.OperationErase}
+	}
+	return removal{videostate.OperationPurge, needsNotices}
+}
+
+func (p *Purge) isSelected(record *video.Record) bool {
+	return (p.PublicVersion == nil || record.GetPublicVersion() == *p.PublicVersion) && p.Trash.Includes(record) == p.IsErasure
+}
+
+// includesRecord reports whether record was retained at the commit of the purge, and is selected.
+func (p *Purge) includesRecord(record *video.Record) bool {
+	return p.isSelected(record) && (p.IsErasure || record.GetCommitOrder() < p.CurrentOrder)
 }
 
 // unfinishedPurge is a purge of several batches. No rollback may restore its records.
@@ -60,7 +79,7 @@ func checkNotPurged(record *video.Record, entries []*mvccpb.KeyValue) (condition
 		var unfinished unfinishedPurge
 		if err := schema.DecodeValue(entry, &unfinished); err != nil {
 			return condition, err
-		} else if unfinished.Purge.includesRecord(*record) {
+		} else if unfinished.Purge.includesRecord(record) {
 			return condition, fmt.Errorf("version %s of video %q was purged: %w", record.Version, record.ID, ErrVersionNotFound)
 		}
 		lastRevision = max(lastRevision, entry.ModRevision)
@@ -80,11 +99,13 @@ func (p *Purge) setSums(records []*video.Record) {
 func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVersion *video.Version, precondition video.Precondition) (*Purge, error) {
 	purge := &Purge{PublicVersion: publicVersion}
 	return purge, c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
-		return c.purgeOnce(ctx, id, purge, func(current *video.Record, retained []video.Record) ([]video.Record, error) {
-			switch retained = slices.DeleteFunc(retained, purge.isExcluded); {
+		getHistory(ctx).requiresRange = true
+		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) {
+			current, retained := state.Current, state.selectRetained(purge.isSelected)
+			switch {
 			case len(retained) > 0:
 			case publicVersion == nil && current == nil:
-				return nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
+				return nil, newVideoNotFoundError(id)
 			case publicVersion != nil && current != nil && current.GetPublicVersion() == *publicVersion:
 				return nil, newVersionCurrentError(current)
 			}
@@ -95,11 +116,14 @@ func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVe
 
 // PurgeVersion is PurgeRetainedVersions for one record of a version that may have been converted. Call it within RunRepeatableWrite.
 func (c *Catalog) PurgeVersion(ctx context.Context, reference video.Reference) error {
-	return c.purgeOnce(ctx, reference.ID, &Purge{PublicVersion: &reference.Version}, func(current *video.Record, retained []video.Record) ([]video.Record, error) {
-		if current != nil && current.Version == reference.Version {
-			return nil, newVersionCurrentError(current)
+	getHistory(ctx).requiresRange = true
+	return c.purgeOnce(ctx, reference.ID, &Purge{PublicVersion: &reference.Version}, func(state *storedState) ([]*video.Record, error) {
+		if state.Current != nil && state.Current.Version == reference.Version {
+			return nil, newVersionCurrentError(state.Current)
 		}
-		return slices.DeleteFunc(retained, func(record video.Record) bool { return record.Version != reference.Version }), nil
+		return state.selectRetained(func(record *video.Record) bool {
+			return record.Version == reference.Version && !state.IsTrashed(record)
+		}), nil
 	})
 }
 
@@ -108,25 +132,26 @@ func newVersionCurrentError(current *video.Record) error {
 }
 
 // purgeOnce takes effect with its first batch, which is conditional on the current record that selectRecords has seen.
-func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, selectRecords func(current *video.Record, retained []video.Record) ([]video.Record, error)) error {
+func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, selectRecords func(*storedState) ([]*video.Record, error)) error {
 	var purged []*video.Record
 	var batches [][]*video.Record
 	err := c.updateOnce(ctx, id, &Receipt{Purge: purge}, func(ctx context.Context) (next *change, err error) {
-		current, retained, err := c.getShard(id).readVersions(ctx, id)
+		state, err := c.getShard(id).readAllVersions(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		if purge.CurrentOrder = 0; current.record != nil {
-			purge.CurrentOrder = current.record.GetCommitOrder()
+		if purge.CurrentOrder, purge.Trash = 0, state.GetTrashFilter(); state.Current != nil {
+			purge.CurrentOrder = state.Current.GetCommitOrder()
 		}
-		if retained, err = selectRecords(current.record, retained); err != nil {
+		retained, err := selectRecords(state)
+		if err != nil {
 			return nil, err
 		}
 		if purged, batches = nil, divideIntoPurgeBatches(retained); len(batches) > 0 {
-			if next, purged, err = c.preparePurge(ctx, batches[0], c.needsNotices()); err != nil {
+			if next, purged, err = c.preparePurge(ctx, batches[0], purge.newRemoval(c.needsNotices())); err != nil {
 				return nil, err
 			}
-			next.conditions, batches = append(next.conditions, kv.HasRevision(schema.CurrentPrefix+id, current.revision)), batches[1:]
+			next.conditions, batches = append(next.conditions, state.areUnchanged()...), batches[1:]
 		}
 		purge.setSums(append(slices.Concat(batches...), purged...))
 		if len(batches) > 0 {
@@ -138,35 +163,49 @@ func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, select
 	if err != nil {
 		return err
 	}
-	purged, err = c.purgeBatches(ctx, id, purged, batches, c.needsNotices())
+	purged, err = c.purgeBatches(ctx, id, purged, batches, purge.newRemoval(c.needsNotices()))
 	purge.setSums(purged)
 	return err
 }
 
 // resumePurge retires the records that an interrupted purge has left.
 func (c *Catalog) resumePurge(ctx context.Context, id string, purge *Purge, needsNotices bool) error {
-	current, retained, err := c.getShard(id).readVersions(ctx, id)
+	state, err := c.getShard(id).readAllVersions(ctx, id)
 	if err != nil {
 		return err
 	}
-	remaining := slices.DeleteFunc(retained, func(record video.Record) bool { return !purge.includesRecord(record) && !current.isDeleted(&record) })
-	_, err = c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(remaining), needsNotices)
+	remaining := state.selectRetained(func(record *video.Record) bool { return purge.includesRecord(record) || state.IsErased(record) })
+	_, err = c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(remaining), purge.newRemoval(needsNotices))
 	return err
 }
 
-// PurgeVersions retires those of one video's retained records that have not become current since they were read.
+// PurgeVersions retires those of one video's expired records that have not become current since they were read.
+// The replaced versions of a deleted video expire with it.
 func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	return c.runConfirmed(ctx, records[0].ID, func(ctx context.Context) error {
-		_, err := c.purgeBatches(ctx, records[0].ID, nil, divideIntoPurgeBatches(records), c.needsNotices())
+	id, kind := records[0].ID, removal{videostate.OperationExpire, c.needsNotices()}
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		var expired, replaced []*video.Record
+		for _, record := range records {
+			if expired = append(expired, &record); !record.Deletion.IsZero() {
+				others, err := c.getShard(id).listExpiredWith(ctx, &record)
+				if replaced = append(replaced, others...); err != nil {
+					return err
+				}
+			}
+		}
+		if _, err := c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(replaced), kind); err != nil {
+			return err
+		}
+		_, err := c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(expired), kind)
 		return err
 	})
 }
 
 // purgeBatches appends the records that are certainly removed to purged. It must run within runConfirmed.
-func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.Record, batches [][]*video.Record, needsNotices bool) ([]*video.Record, error) {
+func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.Record, batches [][]*video.Record, kind removal) ([]*video.Record, error) {
 	results := make([][]*video.Record, len(batches))
 	purges, purgeContext := errgroup.WithContext(ctx)
 	purges.SetLimit(maxConcurrentPurges)
@@ -174,7 +213,7 @@ func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.R
 		purges.Go(func() error {
 			var removed []*video.Record
 			err := c.getShard(id).update(purgeContext, func(ctx context.Context) (next *change, err error) {
-				if next, removed, err = c.preparePurge(ctx, batch, needsNotices); err != nil || len(next.operations) == 0 {
+				if next, removed, err = c.preparePurge(ctx, batch, kind); err != nil || len(next.operations) == 0 {
 					return nil, err
 				}
 				return next, nil
@@ -191,12 +230,12 @@ func (c *Catalog) purgeBatches(ctx context.Context, id string, purged []*video.R
 
 // divideIntoPurgeBatches gives the records of a batch distinct removal slots, because a transaction
 // may write a key only once.
-func divideIntoPurgeBatches(records []video.Record) (batches [][]*video.Record) {
+func divideIntoPurgeBatches(records []*video.Record) (batches [][]*video.Record) {
 	var countBySlot [removalSlotCount]int
 	rounds := map[int][]*video.Record{}
-	for index := range records {
-		count := &countBySlot[getRemovalSlot(records[index].Version)]
-		rounds[*count] = append(rounds[*count], &records[index])
+	for _, record := range records {
+		count := &countBySlot[getRemovalSlot(record.Version)]
+		rounds[*count] = append(rounds[*count], record)
 		*count++
 	}
 	for _, round := range rounds {
@@ -206,37 +245,20 @@ func divideIntoPurgeBatches(records []video.Record) (batches [][]*video.Record) 
 }
 
 // preparePurge returns the change that retires batch, and the records that are gone once it is applied.
-func (c *Catalog) preparePurge(ctx context.Context, batch []*video.Record, needsNotices bool) (next *change, purged []*video.Record, err error) {
-	var reads []clientv3.Op
+func (c *Catalog) preparePurge(ctx context.Context, batch []*video.Record, kind removal) (_ *change, purged []*video.Record, err error) {
+	var versions []video.Version
 	for _, listed := range batch {
-		reads = append(reads, getVersionKeys(listed.Reference())...)
+		versions = append(versions, listed.Version)
 	}
-	results, err := c.getShard(batch[0].ID).readComplete(ctx, reads...)
+	state, err := c.getShard(batch[0].ID).readState(ctx, batch[0].ID, versions...)
 	if err != nil {
 		return nil, nil, err
 	}
-	id, now := batch[0].ID, c.Now()
-	next, keyCount := &change{markers: MarkerBatch{VideoID: id}}, len(results)/len(batch)
-	for index, listed := range batch {
-		stored, err := selectVersion(listed.Reference(), results[index*keyCount:][:keyCount])
-		switch {
-		case errors.Is(err, kv.ErrNotFound):
-			purged = append(purged, listed)
-		case err != nil:
-			return nil, nil, err
-		case stored.ExpiresAt.Equal(listed.ExpiresAt):
-			marker := newRemovalMarker(stored.Reference(), getRemovalOrder(&stored.Record, now))
-			marker.Notice = newNotice(needsNotices, EventVersionPurged, &stored.Record)
-			removal := c.addPurgeNotice(stored.retire(now), id, marker.Notice)
-			next.markers.Markers = append(next.markers.Markers, marker)
-			next.conditions, next.operations = append(next.conditions, removal.conditions...), append(next.operations, removal.operations...)
-			purged = append(purged, &stored.Record)
-		}
-	}
-	// v0.7.0 may have committed the current version without markers. A rebuild must not find only the removal of its predecessor.
-	current, err := decodeCurrent(results[0], nil)
-	if current.record != nil && len(next.operations) > 0 {
-		next.markers.Markers = slices.Insert(next.markers.Markers, 0, NewRecordMarker(current.record))
-	}
-	return next, purged, err
+	command := c.newCommand(ctx, videostate.Remove{Operation: kind.operation, Records: batch}, video.Precondition{})
+	command.NeedsNotices = kind.needsNotices
+	next, err := state.prepareCommand(command)
+	purged = slices.DeleteFunc(slices.Clone(batch), func(listed *video.Record) bool {
+		return next.FindRetained(listed.Version) != nil || next.Current != nil && next.Current.Version == listed.Version
+	})
+	return cmp.Or(next.change, &change{}), purged, err
 }

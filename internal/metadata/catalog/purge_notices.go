@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // timersPerWrite keeps a transaction within etcd's 128 operations.
@@ -23,9 +23,9 @@ const PurgeDelay = 10 * time.Second
 
 // The values of PurgeNotice.Event.
 const (
-	EventVideoDeleted  = "video_deleted"
-	EventVersionPurged = "version_purged"
-	EventFilesChanged  = "public_files_changed"
+	EventVideoDeleted  = videostate.EventVideoDeleted
+	EventVersionPurged = videostate.EventVersionPurged
+	EventFilesChanged  = videostate.EventFilesChanged
 )
 
 // PurgeNotice says that caches may hold content that is no longer served. It is written in the
@@ -49,26 +49,13 @@ func (c *Catalog) EnablePurgeNotices(delay time.Duration) { c.purgeDelay = delay
 
 func (c *Catalog) needsNotices() bool { return c.purgeDelay > 0 }
 
-// NewMarkerNotice returns the notice of an event, which order distinguishes from others of its kind.
-func NewMarkerNotice(event string, record *video.Record, order int64) *video.MarkerNotice {
-	return &video.MarkerNotice{ID: xxh3.HashString(fmt.Sprint(event, record.Version, order)), Event: event, PublicVersion: record.GetPublicVersion()}
-}
-
-// newNotice returns the notice of the removal of record, or nil unless isNeeded.
-func newNotice(isNeeded bool, event string, record *video.Record) *video.MarkerNotice {
-	if !isNeeded {
-		return nil
-	}
-	return NewMarkerNotice(event, record, 0)
-}
-
 func newPurgeNotice(id string, notice *video.MarkerNotice) *PurgeNotice {
 	return &PurgeNotice{Event: notice.Event, Reference: video.Reference{ID: id, Version: notice.PublicVersion}, MarkerID: notice.ID}
 }
 
 // addPurgeNotice extends next to store notice, unless that is nil. It is due at once, because a commit can be
 // late by any time. Its time is zero, for which a gateway of v0.7.0 starts a timer too.
-func (c *Catalog) addPurgeNotice(next *change, id string, notice *video.MarkerNotice) *change {
+func addPurgeNotice(next *change, id string, notice *video.MarkerNotice) *change {
 	if notice != nil {
 		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(time.UnixMilli(0)))
 	}
@@ -79,7 +66,7 @@ func (n *PurgeNotice) listMarkers(isDelivered bool) []video.Marker {
 	if n.MarkerID == 0 {
 		return nil
 	}
-	marker := newMarker(video.Reference{ID: n.Reference.ID})
+	marker := videostate.NewMarker(video.Reference{ID: n.Reference.ID})
 	marker.Notice = &video.MarkerNotice{ID: n.MarkerID, Event: n.Event, PublicVersion: n.Reference.Version, IsDelivered: isDelivered}
 	return []video.Marker{marker}
 }

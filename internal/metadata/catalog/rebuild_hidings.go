@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -21,7 +22,7 @@ func formatHidingKey(id string, hiding *video.Hiding) string {
 }
 
 func newHidingBatch(id string, hiding *video.Hiding) MarkerBatch {
-	marker := newMarker(video.Reference{ID: id})
+	marker := videostate.NewMarker(video.Reference{ID: id})
 	marker.Hiding = hiding
 	return MarkerBatch{VideoID: id, Markers: []video.Marker{marker}}
 }
@@ -36,6 +37,7 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 		}
 		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(ctx context.Context) (*change, error) {
 			next := &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), schema.EncodeValue(hiding))}, markers: newHidingBatch(id, hiding)}
+			next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPublicFiles, nil, getActor(ctx), c.Now())}
 			return next, c.checkHidingFits(ctx, id, patterns)
 		})
 		if err != nil {
@@ -103,7 +105,7 @@ func (c *Catalog) ApplyHidings(ctx context.Context, writeMarkers MarkerWriter) e
 // applyHiding moves a pending hiding to the deny list. Beside nodes of v0.7.0, it also excludes the files from every version.
 func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hiding, writeMarkers MarkerWriter) error {
 	ctx = bypassRebuildGate(ctx)
-	isSupported, err := c.isDenyListSupported(ctx)
+	isSupported, err := c.isUpgradeComplete(ctx)
 	if err != nil {
 		return err
 	}

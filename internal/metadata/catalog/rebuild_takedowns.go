@@ -10,26 +10,30 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
 	// maxClusterTimeError bounds the difference between two nodes' values of the cluster's time.
 	maxClusterTimeError = 4 * time.Second
 	// takedownOrderMargin matters only if the catalog is lost again before the rebuild has applied a takedown.
-	// Where video.Marker.TakedownAfter is absent or proves nothing, its order must exceed orders that were unknown, which maxCreationLead bounds.
-	takedownOrderMargin = maxCreationLead + maxClusterTimeError
+	// Where video.Marker.TakedownAfter is absent or proves nothing, its order must exceed orders that were unknown, which videostate.MaxCreationLead bounds.
+	takedownOrderMargin = videostate.MaxCreationLead + maxClusterTimeError
 	// MaxTakedownLead is the time after a takedown from which every new commit has a higher order.
 	MaxTakedownLead = takedownOrderMargin + maxClusterTimeError
 )
 
 // addTakedown extends the commit of a delete so that the rebuild deletes the versions of id that it has yet to find.
-func (c *Catalog) addTakedown(ctx context.Context, next *change, id string) error {
+func (c *Catalog) addTakedown(ctx context.Context, next *change, id string, takedown Takedown) error {
 	suspensionRevision, isIncomplete, err := c.readRebuildPhase(ctx, id, func(state *registry.RebuildState) bool { return state.IsIncomplete })
 	if err != nil || !isIncomplete {
 		return err
 	}
 	next.conditions = append(next.conditions, kv.HasRevision(schema.ReconcileKey, suspensionRevision))
-	next.operations = append(next.operations, clientv3.OpPut(schema.TakedownPrefix+id, schema.EncodeValue(Takedown{NeedsNotices: c.needsNotices()})))
+	next.operations = append(next.operations, clientv3.OpPut(schema.TakedownPrefix+id, schema.EncodeValue(takedown)))
+	if marker := &next.markers.Markers[len(next.markers.Markers)-1]; marker.Notice == nil {
+		marker.NeedsNotices = takedown.NeedsNotices
+	}
 	return nil
 }
 
@@ -63,7 +67,7 @@ func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, s
 	} else if err := c.getShard(state.ID).checkHistory(ctx, getHistory(ctx)); err != nil {
 		return err
 	}
-	marker := state.NewDeletionMarker(state.DeletionOrder)
+	marker := state.NewDeletionMarker(state.GetLastOrder(), state.TrashOrder > 0)
 	marker.TakedownAfter, marker.HasReservedIncarnations = batch.RebuiltIncarnation, true
 	return c.writeMarkers(ctx, MarkerBatch{VideoID: state.ID, Markers: []video.Marker{marker}})
 }
@@ -72,6 +76,9 @@ func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, s
 type Takedown struct {
 	// NeedsNotices means that the gateway has a purge hook.
 	NeedsNotices bool
+	// Deletion is zero unless the versions go to the trash, where they stay until ExpiresAt.
+	Deletion  video.Deletion `cbor:",omitzero"`
+	ExpiresAt time.Time      `cbor:",omitzero"`
 }
 
 // ListTakedowns returns the IDs of a shard that clients have deleted during the present rebuild.

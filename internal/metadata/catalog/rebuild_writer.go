@@ -33,13 +33,13 @@ type VideoRecovery struct {
 	Removed       []*VersionState
 	UnknownCopies map[video.Version][]video.Copy
 	// Records are new or changed, and become current unless they have an ExpiresAt.
-	Records       []*video.Record
-	Patterns      map[video.Version]*video.PatternChange
-	Notices       []video.MarkerNotice
-	Hidings       []*video.Hiding
-	DenyList      *video.DenyList
-	UsedRequests  []video.UsedRequest // with distinct IDs
-	DeletionOrder uint64
+	Records      []*video.Record
+	Patterns     map[video.Version]*video.PatternChange
+	Notices      []video.MarkerNotice
+	Hidings      []*video.Hiding
+	DenyList     *video.DenyList
+	UsedRequests []video.UsedRequest // with distinct IDs
+	Deletions    schema.Deletions
 	// HighestOrder is at least the commit order of every removed version.
 	HighestOrder uint64
 	// Extras has the remaining video.Placement.Extras of those Records that have lost some.
@@ -224,6 +224,7 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	removalOrder := max(recovery.HighestOrder, schema.EncodeTime(now))
 	// One step has all operations on the old and the new current version.
 	var swap []clientv3.Op
+	isOfCurrentKey := func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == schema.CurrentPrefix+state.ID }
 	for _, removed := range recovery.Removed {
 		if operations := retirePlacement(&removed.Placement, removalOrder, now); removed == current {
 			swap = operations
@@ -238,7 +239,7 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		}
 		switch {
 		case record.ExpiresAt.IsZero():
-			swap = slices.DeleteFunc(swap, func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == schema.CurrentPrefix+state.ID })
+			swap = slices.DeleteFunc(swap, isOfCurrentKey)
 			if swap = append(swap, operations...); len(state.Versions) > 0 {
 				swap = append(swap, clientv3.OpDelete(schema.FormatVersionKey(schema.ReplacedPrefix, record.Reference())))
 			}
@@ -247,6 +248,9 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		default:
 			steps = append(steps, operations)
 		}
+	}
+	if current != nil && len(swap) > 0 && !slices.ContainsFunc(swap, isOfCurrentKey) { // The video goes to the trash.
+		swap = append(swap, clientv3.OpDelete(schema.CurrentPrefix+state.ID))
 	}
 	if len(swap) > 0 {
 		steps = append(steps, swap)
@@ -279,8 +283,8 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 			steps = append(steps, []clientv3.Op{putUsedRequest(state.ID, request)})
 		}
 	}
-	if recovery.DeletionOrder > state.DeletionOrder {
-		steps = append(steps, []clientv3.Op{putDeletionOrder(state.ID, recovery.DeletionOrder)})
+	if deletions := state.Deletions.Merge(recovery.Deletions); deletions != state.Deletions {
+		steps = append(steps, []clientv3.Op{putDeletions(state.ID, deletions)})
 	}
 	return steps
 }

@@ -34,6 +34,8 @@ type Receipt struct {
 	Current, Replaced []byte `cbor:",omitempty"`
 	Purge             *Purge `cbor:",omitempty"`
 	IsDelete          bool   `cbor:",omitempty"`
+	// RequiresRange means that the write has changed the availability.
+	RequiresRange bool `cbor:",omitempty"`
 	// HidingID identifies the video.Hiding of a hide during a rebuild.
 	HidingID *uint64 `cbor:",omitempty"`
 	// IsComplete means that no other transactions have to follow, and no marker but that of the request.
@@ -134,7 +136,7 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 			next.conditions, next.operations = append(next.conditions, kv.HasRevision(key, 0)), append(next.operations, clientv3.OpPut(key, schema.EncodeValue(stored)))
 		}
 		attempt.mayHaveCommitted.Store(true)
-		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations, markers: next.markers}
+		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations, markers: next.markers, changes: next.changes}
 		return sent, nil
 	})
 	if err == nil && isUsed && len(next.markers.Markers) == 0 {
@@ -214,7 +216,7 @@ func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDi
 
 // completeWrite also repeats the markers, because a gateway of v0.7.0 stores a receipt without a pending write.
 func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
-	switch getHistory(ctx).requiresRange = receipt.IsDelete || receipt.Purge != nil; {
+	switch getHistory(ctx).requiresRange = receipt.IsDelete || receipt.Purge != nil || receipt.RequiresRange; {
 	case receipt.IsComplete:
 		return nil
 	case receipt.IsDelete:
@@ -244,7 +246,7 @@ func (c *Catalog) rewriteVersionMarkers(ctx context.Context, reference video.Ref
 			return err
 		}
 	}
-	stored, err := c.GetVersion(ctx, reference)
+	stored, err := c.getShard(reference.ID).readVersion(ctx, reference)
 	if err == nil {
 		if err = c.writeVersionMarkers(ctx, &stored.Record); stored.ExpiresAt.IsZero() {
 			return err

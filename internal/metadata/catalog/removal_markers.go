@@ -9,6 +9,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // RemovalMarkers proves to a rebuild that versions of one video are gone.
@@ -27,22 +28,22 @@ func (c *Catalog) ListRemovalMarkers(ctx context.Context, shardIndex int, refere
 	err := readForEach(ctx, shard, references, func(reference video.Reference) []string {
 		return []string{schema.CurrentPrefix + reference.ID, schema.DeletionPrefix + reference.ID, schema.FormatVersionKey(schema.ReplacedPrefix, reference), schema.FormatVersionKey(schema.DeletionPrefix, reference)}
 	}, func(reference video.Reference, results [][]*mvccpb.KeyValue) error {
-		current, err := decodeCurrent(results[0], results[1])
-		if err != nil || len(results[2]) > 0 || current.record != nil && current.record.Version == reference.Version {
+		state, err := decodeState(reference.ID, results[0], results[1])
+		if err != nil || len(results[2]) > 0 || state.records[reference.Version] != nil {
 			return err
 		}
 		markers := byID[reference.ID]
 		if markers == nil {
 			markers = &RemovalMarkers{}
-			if byID[reference.ID] = markers; current.record != nil {
-				markers.Successor, successors = []video.Marker{NewRecordMarker(current.record)}, append(successors, current.record)
-			} else if !current.deletedAt.IsZero() {
-				markers.Successor = []video.Marker{newDeletionMarker(reference.ID, schema.EncodeTime(current.deletedAt))}
+			if byID[reference.ID] = markers; state.Current != nil {
+				markers.Successor, successors = []video.Marker{NewRecordMarker(state.Current)}, append(successors, state.Current)
+			} else if order := state.GetLastOrder(); order > 0 {
+				markers.Successor = []video.Marker{videostate.NewDeletionMarker(reference.ID, order, state.TrashOrder > 0)}
 			}
 		}
 		removedAt := time.Unix(0, math.MaxInt64) // for a version that never had a record
 		_, err = schema.DecodeOptionalValue(results[3], &removedAt)
-		markers.Removed = append(markers.Removed, newRemovalMarker(reference, schema.EncodeTime(removedAt)))
+		markers.Removed = append(markers.Removed, videostate.NewRemovalMarker(reference, schema.EncodeTime(removedAt)))
 		return err
 	})
 	if err != nil {

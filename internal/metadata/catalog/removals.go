@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
@@ -24,15 +26,36 @@ var ErrRemovalsUnknown = errors.New("the log of removed versions is incomplete")
 
 func getRemovalSlot(version video.Version) byte { return version[0] % removalSlotCount }
 
-// recordRemoval returns the operation that tells gateways about the removal of record.
-func recordRemoval(record *video.Record) clientv3.Op {
-	slotKey := fmt.Sprintf("%s%02x", schema.RemovalPrefix, getRemovalSlot(record.Version))
-	return clientv3.OpPut(slotKey, schema.EncodeValue(record.Reference()))
+// Restriction tells gateways that they may no longer serve what they have looked up.
+type Restriction struct {
+	// Reference is a version that is gone for good, or has only an ID.
+	video.Reference
+	// Order, without a version, outdates each lookup of the ID whose video.Placement.GetVideoOrder is lower.
+	Order uint64 `cbor:",omitempty"`
 }
 
-// ListRemovals returns the versions that were removed from a shard after afterRevision, and the
-// revision for the next call. That revision is also valid with ErrRemovalsUnknown.
+func putRestriction(restriction Restriction) clientv3.Op {
+	slot := getRemovalSlot(restriction.Version)
+	if restriction.Order > 0 {
+		slot = byte(xxh3.HashString(restriction.ID) % removalSlotCount)
+	}
+	return clientv3.OpPut(fmt.Sprintf("%s%02x", schema.RemovalPrefix, slot), schema.EncodeValue(restriction))
+}
+
+// ListRemovals is ListRestrictions for the versions that are gone.
 func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevision int64) (removed []video.Reference, revision int64, err error) {
+	restrictions, revision, err := c.ListRestrictions(ctx, shardIndex, afterRevision)
+	for _, restriction := range restrictions {
+		if restriction.Order == 0 {
+			removed = append(removed, restriction.Reference)
+		}
+	}
+	return removed, revision, err
+}
+
+// ListRestrictions returns those of a shard after afterRevision, and the
+// revision for the next call. That revision is also valid with ErrRemovalsUnknown.
+func (c *Catalog) ListRestrictions(ctx context.Context, shardIndex int, afterRevision int64) (restrictions []Restriction, revision int64, err error) {
 	shard := c.shards[shardIndex]
 	latest, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(schema.RemovalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1)))
 	if err != nil {
@@ -45,11 +68,11 @@ func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevisio
 	for entries, round := latest[0], 0; len(entries) > 0; round++ {
 		previousValues := make([]clientv3.Op, len(entries))
 		for index, entry := range entries {
-			var reference video.Reference
-			if err := schema.DecodeValue(entry, &reference); err != nil {
+			var restriction Restriction
+			if err := schema.DecodeValue(entry, &restriction); err != nil {
 				return nil, revision, errors.Join(ErrRemovalsUnknown, err)
 			}
-			removed = append(removed, reference)
+			restrictions = append(restrictions, restriction)
 			previousValues[index] = clientv3.OpGet(string(entry.Key), clientv3.WithRev(entry.ModRevision-1), clientv3.WithMinModRev(afterRevision+1))
 		}
 		results, err := shard.Read(ctx, previousValues...)
@@ -61,5 +84,5 @@ func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevisio
 		}
 		entries = slices.Concat(results...)
 	}
-	return removed, revision, nil
+	return restrictions, revision, nil
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -11,9 +10,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
@@ -62,13 +61,12 @@ func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 	return errors.Join(deletesErr, purgesErr, completions.Wait())
 }
 
-// purgeDeletedVersions keeps the versions that were uploaded after the delete.
+// purgeDeletedVersions keeps the trash, and the versions that were uploaded after the delete.
 func (c *Catalog) purgeDeletedVersions(ctx context.Context, id string, needsNotices bool) error {
-	current, retained, err := c.getShard(id).readVersions(ctx, id)
+	state, err := c.getShard(id).readAllVersions(ctx, id)
 	if err != nil {
 		return err
 	}
-	deleted := slices.DeleteFunc(retained, func(record video.Record) bool { return !current.isDeleted(&record) })
-	_, err = c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(deleted), needsNotices)
+	_, err = c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(state.selectRetained(state.IsErased)), removal{videostate.OperationErase, needsNotices})
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
@@ -164,6 +165,8 @@ type CommitOptions struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the replaced version instead.
 	KeepsPublicPatterns bool
+	// Period, unless nil, replaces that of the video's availability.
+	Period *video.Period
 }
 
 // CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
@@ -172,6 +175,11 @@ type CommitOptions struct {
 func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Record, options CommitOptions) (replaced *video.Record, err error) {
 	if err := validateNewRecord(record); err != nil {
 		return nil, err
+	}
+	if options.Period != nil && *options.Period != (video.Period{}) {
+		if err := c.CheckUpgradeComplete(ctx); err != nil {
+			return nil, err
+		}
 	}
 	err = c.runConfirmed(ctx, record.ID, func(ctx context.Context) (err error) {
 		replaced, err = c.commitUpload(ctx, record, options)
@@ -182,7 +190,7 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 
 func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, options CommitOptions) (replaced *video.Record, err error) {
 	shard, receipt := c.getShard(record.ID), &Receipt{}
-	var current currentVersion
+	var state *storedState
 	var currentPatterns *VersionPatterns // nil unless IfPublicRevision applies
 	finishIntent := func(ctx context.Context, intent *UploadIntent) (*change, error) {
 		if receipt.Replaced = intent.Replaced; intent.State == UploadCommitted {
@@ -194,37 +202,42 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 		if unregistered := subtractCopies(record.Homes[:], intent.Copies); len(unregistered) > 0 {
 			return nil, fmt.Errorf("home copies %+v are not in the intent", unregistered)
 		}
-		if err := options.Precondition.Check(current.record); err != nil {
+		upload := videostate.Upload{Record: *record, Period: options.Period, RetainReplacedFor: options.RetainReplacedFor}
+		applied, err := state.prepareCommand(c.newCommand(ctx, upload, options.Precondition))
+		if err != nil {
 			return nil, err
-		} else if options.Precondition.IfNotDeleted && current.record == nil && current.deletionRevision != 0 {
-			return nil, fmt.Errorf("%w: video %q was deleted", video.ErrPreconditionFailed, record.ID)
 		}
-		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:], c.Now())
+		next := applied.change
+		next.operations = append(next.operations, intent.finish(record.Reference(), UploadCommitted, record.Homes[:], c.Now()).operations...)
 		if currentPatterns != nil {
 			if actual, expected := strconv.FormatInt(currentPatterns.GetRevision(), 10), options.Precondition.IfPublicRevision; actual != expected {
 				return nil, fmt.Errorf("%w: the public files of video %q have revision %q, expected %.40q", video.ErrPreconditionFailed, record.ID, actual, expected)
 			}
-			next.conditions = append(next.conditions, currentPatterns.stored.areUnchanged(current.record.Reference())...)
+			next.conditions = append(next.conditions, currentPatterns.stored.areUnchanged(state.Current.Reference())...)
 		}
-		current.orderCreation(record, c.Now())
-		if current.replace(next, record, c.Now(), options.RetainReplacedFor); current.record != nil {
-			intent.Replaced = encodeWithoutReplicas(current.record)
+		*record, receipt.RequiresRange = *applied.Current, next.markers.Markers[0].Availability != nil
+		if getHistory(ctx).requiresRange = receipt.RequiresRange; applied.Replaced != nil {
+			intent.Replaced = encodeWithoutReplicas(applied.Replaced)
 			receipt.Replaced = intent.Replaced
 		}
-		if current.record == nil || !options.KeepsPublicPatterns {
+		if state.Current == nil || !options.KeepsPublicPatterns {
 			next.operations = append(next.operations, putInitialPatterns(record, options.PublicPatterns)...)
-		} else if err := shard.copyPublicPatterns(ctx, next, current.record, record, &options); err != nil {
+		} else if err := shard.copyPublicPatterns(ctx, next, state.Current, record, &options); err != nil {
 			return nil, err
 		}
-		next.markers = newUploadBatch(record, options.PublicPatterns, current.record == nil)
+		if len(options.PublicPatterns) > 0 {
+			next.markers.Markers = append(next.markers.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...)
+		}
+		// The files of a first version without public files are all that there is to know about it.
+		next.markers.OmitsWitnesses = state.Current == nil && len(options.PublicPatterns) == 0
 		return next, nil
 	}
 	prepareCommit := func(ctx context.Context) (next *change, err error) {
-		// The intent is read last: if it is pending, current is not the result of this commit.
-		current, err = shard.readCurrent(ctx, record.ID)
-		if currentPatterns = nil; err == nil && current.record != nil && options.Precondition.IfPublicRevision != "" {
-			currentPatterns = &VersionPatterns{Record: current.record}
-			currentPatterns.stored, err = shard.readPatterns(ctx, current.record.Reference())
+		// The intent is read last: if it is pending, state is not the result of this commit.
+		state, err = shard.readState(ctx, record.ID)
+		if currentPatterns = nil; err == nil && state.Current != nil && options.Precondition.IfPublicRevision != "" {
+			currentPatterns = &VersionPatterns{Record: state.Current}
+			currentPatterns.stored, err = shard.readPatterns(ctx, state.Current.Reference())
 		}
 		if err == nil {
 			next, err = c.prepareIntent(ctx, record.Reference(), finishIntent)
@@ -241,15 +254,6 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 		return nil, wrapUploadError(record.Reference(), err)
 	}
 	return decodeOptionalRecord(record.ID, receipt.Replaced)
-}
-
-func newUploadBatch(record *video.Record, patterns []string, isFirst bool) MarkerBatch {
-	// The files of a first version without public files are all that there is to know about it.
-	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: isFirst && len(patterns) == 0}
-	if len(patterns) > 0 {
-		batch.Markers = append(batch.Markers, newPatternMarkers(record.Reference(), patterns, patternOrder{Order: 1})...)
-	}
-	return batch
 }
 
 func validateNewRecord(record *video.Record) error {

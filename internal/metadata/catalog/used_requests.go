@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
@@ -48,7 +49,7 @@ func (c *Catalog) newUsedRequest(attempt *Attempt) *video.UsedRequest {
 // setRequestMarker makes runConfirmed write a marker for a request that has no other. Nodes and premieres have no markers.
 func (c *Catalog) setRequestMarker(id string, attempt *Attempt) {
 	if id != SettingsID {
-		marker := newMarker(video.Reference{ID: id})
+		marker := videostate.NewMarker(video.Reference{ID: id})
 		marker.Request = c.newUsedRequest(attempt)
 		attempt.requestMarker.Store(&marker)
 	}
@@ -84,7 +85,7 @@ func (c *Catalog) ScanRequestMarkers(ctx context.Context, shardIndex int, visit 
 	return kv.ScanValues(ctx, c.Shards[shardIndex], schema.UsedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) error {
 		reference, err := schema.ParseVersionKey(entry.Key)
 		if err == nil && video.ValidateID(reference.ID) == nil && !strings.HasSuffix(string(entry.Key), schema.PartialEffectSuffix) {
-			marker := newMarker(video.Reference{ID: reference.ID})
+			marker := videostate.NewMarker(video.Reference{ID: reference.ID})
 			marker.Request = &video.UsedRequest{ID: reference.Version, UsedAt: usedAt.Unix()}
 			visit(reference.ID, []video.Marker{marker})
 		}

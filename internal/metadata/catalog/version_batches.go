@@ -12,15 +12,15 @@ import (
 )
 
 // versionsPerRead keeps a transaction within etcd's 128 operations.
-const versionsPerRead = 40
+const versionsPerRead = 25
 
-// GetVersions returns the placements of versions of one shard, with nil for an absent one.
+// GetVersions returns the placements of versions of one shard, with nil for an absent one. It includes the trash.
 func (c *Catalog) GetVersions(ctx context.Context, shardIndex int, references []video.Reference) ([]*video.Placement, error) {
 	placements := make([]*video.Placement, 0, len(references))
 	for batch := range slices.Chunk(references, versionsPerRead) {
 		var operations []clientv3.Op
 		for _, reference := range batch {
-			operations = append(operations, getVersionKeys(reference)...)
+			operations = slices.Concat(operations, listStateReads(reference.ID), listVersionReads(reference))
 		}
 		results, err := c.shards[shardIndex].readComplete(ctx, operations...)
 		if err != nil {
@@ -28,15 +28,15 @@ func (c *Catalog) GetVersions(ctx context.Context, shardIndex int, references []
 		}
 		keyCount := len(results) / len(batch)
 		for index, reference := range batch {
-			stored, err := selectVersion(reference, results[index*keyCount:][:keyCount])
-			switch {
-			case errors.Is(err, kv.ErrNotFound):
-				placements = append(placements, nil)
-			case err != nil:
-				return nil, err
-			default:
-				placements = append(placements, &stored.Placement)
+			var placement *video.Placement
+			state, err := decodeState(reference.ID, results[index*keyCount:][:keyCount]...)
+			if err == nil {
+				placement, err = state.describeVersion(reference.Version)
 			}
+			if err != nil && !errors.Is(err, kv.ErrNotFound) {
+				return nil, err
+			}
+			placements = append(placements, placement)
 		}
 	}
 	return placements, nil

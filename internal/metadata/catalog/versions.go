@@ -58,11 +58,6 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 	return kv.HasRevision(schema.FormatRecordKey(&v.Record), v.revision)
 }
 
-// retire returns the change that removes the version and retires all its copies.
-func (v *storedVersion) retire(now time.Time) *change {
-	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(retirePlacement(&v.Placement, getRemovalOrder(&v.Record, now), now), recordRemoval(&v.Record))}
-}
-
 // retirePlacement returns the operations that remove the keys of a version and retire all its copies.
 func retirePlacement(placement *video.Placement, removalOrder uint64, now time.Time) []clientv3.Op {
 	reference := placement.Reference()
@@ -83,31 +78,22 @@ func decodeVersion(record *mvccpb.KeyValue, extras []*mvccpb.KeyValue) (*storedV
 	return stored, nil
 }
 
-// getVersionKeys returns the reads whose results selectVersion decodes.
-func getVersionKeys(reference video.Reference) []clientv3.Op {
-	return []clientv3.Op{
-		clientv3.OpGet(schema.CurrentPrefix + reference.ID),
-		clientv3.OpGet(schema.FormatVersionKey(schema.ReplacedPrefix, reference)),
-		clientv3.OpGet(schema.FormatVersionKey(schema.ExtrasPrefix, reference)+"/", clientv3.WithPrefix()),
-	}
+func newVersionNotFoundError(reference video.Reference) error {
+	return fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, ErrVersionNotFound)
 }
 
-// selectVersion returns the current or replaced version in results, or ErrNotFound.
-func selectVersion(reference video.Reference, results [][]*mvccpb.KeyValue) (*storedVersion, error) {
-	for _, record := range slices.Concat(results[0], results[1]) {
-		stored, err := decodeVersion(record, results[2])
-		if err != nil || stored.Version == reference.Version {
-			return stored, err
-		}
-	}
-	return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, ErrVersionNotFound)
-}
+func newVideoNotFoundError(id string) error { return fmt.Errorf("video %q: %w", id, kv.ErrNotFound) }
 
-// readVersion returns the current or replaced version, or ErrNotFound.
+// readVersion returns a version as it is stored, also from the trash, or ErrNotFound.
 func (s *shard) readVersion(ctx context.Context, reference video.Reference) (*storedVersion, error) {
-	results, err := s.readComplete(ctx, getVersionKeys(reference)...)
+	results, err := s.readComplete(ctx, append(listVersionReads(reference), clientv3.OpGet(schema.CurrentPrefix+reference.ID))...)
 	if err != nil {
 		return nil, err
 	}
-	return selectVersion(reference, results)
+	for _, record := range slices.Concat(results[2], results[0]) {
+		if stored, err := decodeVersion(record, results[1]); err != nil || stored.Version == reference.Version {
+			return stored, err
+		}
+	}
+	return nil, newVersionNotFoundError(reference)
 }

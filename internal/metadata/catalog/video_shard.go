@@ -8,7 +8,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // shard adds the state that this process keeps about the videos of a kv.Shard.
@@ -28,6 +30,8 @@ type change struct {
 	operations []clientv3.Op
 	// markers describe a change of a video. They are stored as a pending write, which requires runConfirmed.
 	markers MarkerBatch
+	// changes are its entries of the change log.
+	changes []videostate.Change
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
 }
@@ -37,7 +41,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 	return s.Update(ctx, s.encodeChanges(prepare))
 }
 
-// encodeChanges adds the pending write, and the condition on the history of runConfirmed, to each change of prepare.
+// encodeChanges adds the pending write, the entries of the change log, and the condition on the history of runConfirmed, to each change of prepare.
 func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) func(context.Context) (*kv.Change, error) {
 	return func(ctx context.Context) (*kv.Change, error) {
 		next, err := prepare(ctx)
@@ -53,6 +57,9 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 		}
 		if len(next.markers.Markers) > 0 && s.catalog.markerWriter != nil {
 			encoded.Operations = append(encoded.Operations, putPendingWrite(next.markers))
+		}
+		if len(next.changes) > 0 {
+			encoded.Operations = append(encoded.Operations, changelog.PutNewChanges(next.changes))
 		}
 		encoded.OnOutcome = func(ctx context.Context, outcome kv.Outcome) error {
 			if next.wasRejected = outcome == kv.OutcomeRejected; next.wasRejected && expected != nil {

@@ -25,8 +25,7 @@ type VideoState struct {
 	ID string
 	// Versions starts with the current version, if there is one.
 	Versions []*VersionState
-	// DeletionOrder is the commit order of the last deletion, or 0.
-	DeletionOrder uint64
+	schema.Deletions
 	// RemovalOrders has the versions that were deleted, purged or expired within DeletionRetention.
 	RemovalOrders map[video.Version]uint64
 	Takedown      *Takedown
@@ -103,9 +102,9 @@ func (s *shard) findVideoIDs(ctx context.Context, prefixes ...string) (ids map[s
 
 func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*VideoState, error) {
 	current, deletion, takedown, replaced, extras, patterns, removed := results[0], results[1], results[2], results[3], results[4], results[5], results[6]
-	var deletedAt time.Time
-	deletionRevision, err := schema.DecodeOptionalValue(deletion, &deletedAt)
-	state := &VideoState{ID: id, DeletionOrder: schema.EncodeTime(deletedAt), deletionRevision: deletionRevision}
+	state := &VideoState{ID: id}
+	var err error
+	state.deletionRevision, err = schema.DecodeOptionalValue(deletion, &state.Deletions)
 	_, takedownErr := schema.DecodeOptionalValue(takedown, &state.Takedown)
 	byVersion := map[video.Version]*VersionState{}
 	for _, entry := range slices.Concat(current, replaced) {

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -27,7 +26,7 @@ func (c *Catalog) readCurrentVersion(ctx context.Context, id string, otherReads 
 		return nil, nil, err
 	}
 	if len(results[0]) == 0 {
-		return nil, nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
+		return nil, nil, newVideoNotFoundError(id)
 	}
 	stored, err := decodeVersion(results[0][0], results[1])
 	if err != nil {
@@ -36,8 +35,26 @@ func (c *Catalog) readCurrentVersion(ctx context.Context, id string, otherReads 
 	return &stored.Placement, results[len(reads):], nil
 }
 
-// GetVersion returns a current or replaced version, or ErrNotFound.
+// GetVersion returns a current or replaced version with the availability of its video, or ErrNotFound.
 func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
+	state, err := c.getShard(reference.ID).readState(ctx, reference.ID, reference.Version)
+	if err != nil {
+		return nil, err
+	}
+	placement, err := state.describeVersion(reference.Version)
+	if err == nil && placement.IsTrashed {
+		return nil, newVersionNotFoundError(reference)
+	}
+	return placement, err
+}
+
+// GetVersion of the controller is GetStoredVersion, because it maintains the files in the trash like any others.
+func (l *Leadership) GetVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
+	return l.GetStoredVersion(ctx, reference)
+}
+
+// GetStoredVersion returns a version as it is stored, also from the trash, or ErrNotFound. No viewer may receive it.
+func (c *Catalog) GetStoredVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
 	stored, err := c.getShard(reference.ID).readVersion(ctx, reference)
 	if err != nil {
 		return nil, err

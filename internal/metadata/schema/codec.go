@@ -24,6 +24,8 @@ const (
 	firstCreationFlag = 0x20
 	// SourceNameFlag adds the length and the bytes of Record.SourceName after the other varints.
 	SourceNameFlag = 0x40
+	// lifecycleFlag adds the length and the CBOR of Record.Lifecycle after that. It needs format level 5.
+	lifecycleFlag = 0x80
 )
 
 // The options are constant and valid, so EncMode returns no error.
@@ -89,6 +91,11 @@ func EncodeRecord(record *video.Record) string {
 		encoded[0] |= SourceNameFlag
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(record.SourceName))), record.SourceName...)
 	}
+	if record.Lifecycle != (video.Lifecycle{}) {
+		lifecycle := EncodeValue(record.Lifecycle)[1:]
+		encoded[0] |= lifecycleFlag
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(lifecycle))), lifecycle...)
+	}
 	if record.IsConverted() {
 		encoded[0] += convertedRecordFormat - recordFormat
 		encoded = append(encoded, record.Origin[:]...)
@@ -103,7 +110,7 @@ func EncodeRecord(record *video.Record) string {
 func DecodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	var format byte
 	if len(entry.Value) > 0 {
-		format = entry.Value[0] &^ (replicaSectionFlag | firstCreationFlag | SourceNameFlag)
+		format = entry.Value[0] &^ (replicaSectionFlag | firstCreationFlag | SourceNameFlag | lifecycleFlag)
 	}
 	originBytes := 0
 	if format == convertedRecordFormat {
@@ -120,7 +127,11 @@ func DecodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	if err != nil {
 		return err
 	}
-	sourceName, offset, err := readSourceName(entry, offset)
+	sourceName, offset, err := readOptionalBytes(entry, offset, SourceNameFlag)
+	if err != nil {
+		return err
+	}
+	lifecycle, offset, err := readOptionalBytes(entry, offset, lifecycleFlag)
 	if err != nil {
 		return err
 	}
@@ -141,11 +152,18 @@ func DecodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		ObjectCount:      int(fields[5]),
 		FragmentBytes:    int64(fields[6]),
 		Generation:       fields[7],
-		SourceName:       sourceName,
+		SourceName:       string(sourceName),
 		ReplicaSection:   string(entry.Value[end:]),
 	}
 	if hasFirstCreation {
 		record.FirstCreatedAt = DecodeTime(fields[0] - fields[fieldCount-1])
+	}
+	if len(lifecycle) > 0 {
+		var decoded video.Lifecycle // The address of record must not escape.
+		if err := storedcbor.Unmarshal(lifecycle, &decoded); err != nil {
+			return newValueDecodeError(entry, "decode the lifecycle of record %q: %w", err)
+		}
+		record.Lifecycle = decoded
 	}
 	copy(record.Origin[:], entry.Value[offset:end])
 	for index := range record.Homes {
@@ -154,19 +172,19 @@ func DecodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	return nil
 }
 
-// readSourceName returns the name at offset, if the record's format has one, and the offset after it.
-func readSourceName(entry *mvccpb.KeyValue, offset int) (name string, end int, err error) {
-	if entry.Value[0]&SourceNameFlag == 0 {
-		return "", offset, nil
+// readOptionalBytes returns the field at offset, if the record's format has flag, and the offset after it.
+func readOptionalBytes(entry *mvccpb.KeyValue, offset int, flag byte) (field []byte, end int, err error) {
+	if entry.Value[0]&flag == 0 {
+		return nil, offset, nil
 	}
 	var length [1]uint64
 	if offset, err = readVarints(entry, offset, length[:]); err != nil {
-		return "", 0, err
+		return nil, 0, err
 	} else if length[0] > uint64(len(entry.Value)-offset) {
-		return "", 0, newValueDecodeError(entry, "record %q has a source name of %d bytes, expected at most %d", length[0], len(entry.Value)-offset)
+		return nil, 0, newValueDecodeError(entry, "record %q has a field %#x of %d bytes, expected at most %d", flag, length[0], len(entry.Value)-offset)
 	}
 	end = offset + int(length[0])
-	return string(entry.Value[offset:end]), end, nil
+	return entry.Value[offset:end], end, nil
 }
 
 // EncodeCopies returns about 15 bytes for each copy. Every start of the video reads them.

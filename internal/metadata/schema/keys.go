@@ -4,7 +4,7 @@ package schema
 // The keys of a video. They are all in one shard, and an ID contains no slash.
 const (
 	CurrentPrefix    = "v/"    // v/<id>: the record of the current version
-	ReplacedPrefix   = "r/"    // r/<id>/<version>: the record of a replaced version
+	ReplacedPrefix   = "r/"    // r/<id>/<version>: the record of a replaced or deleted version
 	ExtrasPrefix     = "x/"    // x/<id>/<version>/<batch>: extra copies
 	PublicPrefix     = "a/"    // a/<id>/<version>: the patterns of video.PublicFiles
 	UploadPrefix     = "u/"    // u/<id>/<version>: UploadIntent
@@ -12,13 +12,17 @@ const (
 	RetirementPrefix = "g/"    // g/<not before>/<random>/<id>: Retirement
 	// PatternOrderSuffix follows the key of a version's patterns, and holds their patternOrder.
 	PatternOrderSuffix = "/order"
-	// DeletionPrefix + <id> holds the commit order of the ID's last deletion, as a time, and
-	// DeletionPrefix + <id>/<version> the video.Marker.RemovalOrder of that version.
+	// DeletionPrefix + <id> holds Deletions, and
+	// DeletionPrefix + <id>/<version> the video.Marker.RemovalOrder of that version, as a time.
 	DeletionPrefix = "deleted/"
 	// PendingPrefix + <id>!<random> holds a MarkerBatch.
 	PendingPrefix = "pending/"
+	// IDSeparator precedes every character of an ID, so the keys with it are in the order of their IDs.
+	IDSeparator = "!"
 	// UnspreadPrefix replaces PendingPrefix in the key of a published removal that has received ErrTooFewInRange.
 	UnspreadPrefix = "unspread/"
+	// NewChangePrefix + <id>!<random> holds the entries of one write until they are moved to LogPrefix.
+	NewChangePrefix = "change/"
 	// EditQueuePrefix + <id>/<time of arrival><random> holds the time at which an edit last renewed its entry.
 	EditQueuePrefix = "edit-queue/"
 	// HidingPrefix + <id>/<hiding ID> holds a video.Hiding. It is pending until the catalog has all versions of the video.
@@ -62,6 +66,9 @@ const (
 	// RemovalPrefix has removalSlotCount keys. Each removal of a version overwrites one with its
 	// reference, so etcd's revision history is the log of removals (journal/takedowns.md).
 	RemovalPrefix = "removal/"
+	// LogPrefix + <number of the last entry> holds consecutive entries of the change log, and LogEndKey the highest number. No backup has them.
+	LogPrefix = "log/"
+	LogEndKey = "c/log-end"
 	// PurgeNoticePrefix + <due time>/<random> holds a PurgeNotice until it has been delivered.
 	PurgeNoticePrefix = "purge/"
 	// TombstonePrefix + <version> holds the time at which a version that will never be referenced

@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/metadata/changelog"
+)
+
+// ListChanges returns up to limit entries of the change log after cursor. It has those of all writes that were acknowledged before the call.
+func (c *Catalog) ListChanges(ctx context.Context, cursor string, filter changelog.Filter, limit int) (changelog.Page, error) {
+	if err := c.CheckUpgradeComplete(ctx); err != nil { // v0.7.0 logs nothing.
+		return changelog.Page{}, err
+	}
+	if err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) error { return c.AppendNewChanges(ctx, shard.Index) }); err != nil {
+		return changelog.Page{}, err
+	}
+	var readers []changelog.ShardReader
+	for _, shard := range c.shards {
+		readers = append(readers, func(ctx context.Context, reads ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+			results, _, err := shard.readCompleteWithRevision(ctx, reads...)
+			return results, err
+		})
+	}
+	clusterID := ""
+	if c.credentials != nil {
+		clusterID = c.credentials.ClusterID
+	}
+	return changelog.Read(ctx, clusterID, readers, cursor, filter, limit)
+}
+
+// AppendNewChanges is changelog.AppendNewChanges. The controller calls it, so that a log without readers stays compact.
+func (c *Catalog) AppendNewChanges(ctx context.Context, shardIndex int) error {
+	return changelog.AppendNewChanges(ctx, c.Shards[shardIndex], c.Now())
+}
+
+// ExpireChanges deletes the shard's entries that are older than changelog.Retention, or beyond the newest maxEntryCount.
+func (l *Leadership) ExpireChanges(ctx context.Context, shardIndex int, now time.Time, maxEntryCount uint64) error {
+	deletions, err := changelog.ListExpiredSegments(ctx, l.Shards[shardIndex], now, maxEntryCount)
+	if err != nil || len(deletions) == 0 {
+		return err
+	}
+	return l.ApplyFenced(ctx, shardIndex, deletions...)
+}

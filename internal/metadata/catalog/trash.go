@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
+)
+
+// MaxTrashRetention keeps a deleted video well within the DeletionRetention of its markers.
+const MaxTrashRetention = 60 * 24 * time.Hour
+
+// TrashQuery selects deleted videos. A zero field selects all.
+type TrashQuery struct {
+	// After is the FormatTrashCursor of the previous page's last record.
+	After         string
+	ID, TokenName string
+	Since, Until  time.Time
+}
+
+func (q *TrashQuery) accepts(record *video.Record, now time.Time) bool {
+	deletion := record.Deletion
+	return !deletion.IsZero() && !record.ExpiresAt.Before(now) && (q.TokenName == "" || deletion.Actor.TokenName == q.TokenName) &&
+		!deletion.DeletedAt.Before(q.Since) && (q.Until.IsZero() || deletion.DeletedAt.Before(q.Until))
+}
+
+// FormatTrashCursor returns the position of a record in the order of ListTrash.
+func FormatTrashCursor(record *video.Record) string {
+	return schema.FormatVersionKey("", record.Reference())
+}
+
+// ListTrash returns, for up to limit deletes that can be undone, the version that was current. Those of one ID are adjacent.
+func (c *Catalog) ListTrash(ctx context.Context, query TrashQuery, limit int) ([]*video.Record, error) {
+	keys, pending := kv.GetPrefixRange(schema.ReplacedPrefix), kv.GetPrefixRange(schema.PendingPrefix)
+	if query.ID != "" {
+		keys, pending = kv.GetPrefixRange(schema.ReplacedPrefix+query.ID+"/"), getPendingRange(query.ID)
+	}
+	keys.Start = max(keys.Start, schema.ReplacedPrefix+query.After+"\x00")
+	pages, now, errPageFull := make([][]*video.Record, len(c.shards)), c.Now(), errors.New("page is full")
+	err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		if keys.Start >= keys.End || query.ID != "" && shard != c.getShard(query.ID) {
+			return nil
+		}
+		return shard.runPublishedRead(ctx, func(ctx context.Context) ([]kv.Range, error) {
+			page := &pages[shard.Index]
+			err := shard.ScanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+				record := &video.Record{}
+				if err := schema.DecodeRecord(entry, record); err != nil || !query.accepts(record, now) {
+					return err
+				} else if *page = append(*page, record); len(*page) == limit {
+					return errPageFull
+				}
+				return nil
+			})
+			if errors.Is(err, errPageFull) {
+				err = nil
+			}
+			return []kv.Range{pending}, err
+		})
+	})
+	listed := slices.SortedFunc(slices.Values(slices.Concat(pages...)), func(a, b *video.Record) int { return strings.Compare(FormatTrashCursor(a), FormatTrashCursor(b)) })
+	return listed[:min(limit, len(listed))], err
+}
+
+// UndeleteVideo undoes the last delete of id, or that of publicVersion unless it is nil. It may return videostate.ErrIDInUse.
+func (c *Catalog) UndeleteVideo(ctx context.Context, id string, publicVersion *video.Version) (*video.Placement, error) {
+	restored, _, err := c.commitCurrentVersion(ctx, id, func(ctx context.Context) (*storedState, transition, error) {
+		listed, err := c.getShard(id).readAllVersions(ctx, id)
+		if err != nil {
+			return nil, transition{}, err
+		}
+		reference := video.Reference{ID: id}
+		for _, record := range slices.Backward(listed.Retained) {
+			if listed.IsRestorable(record, c.Now()) && (publicVersion == nil || record.GetPublicVersion() == *publicVersion) {
+				reference = record.Reference()
+			}
+		}
+		action := videostate.Undelete{Version: reference.Version}
+		if listed.Current != nil || reference.Version == (video.Version{}) {
+			next, err := listed.prepareCommand(c.newCommand(ctx, action, video.Precondition{}))
+			return listed, next, err
+		}
+		state, next, err := c.prepareRestore(ctx, reference, action, video.Precondition{})
+		if next.change != nil {
+			next.change.conditions = append(next.change.conditions, listed.areUnchanged()...)
+		}
+		return state, next, err
+	})
+	return restored, err
+}
+
+// EraseTrash destroys all versions of id that are in the trash.
+func (c *Catalog) EraseTrash(ctx context.Context, id string) (*Purge, error) {
+	purge := &Purge{IsErasure: true}
+	return purge, c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
+		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) {
+			return state.selectRetained(purge.isSelected), nil
+		})
+	})
+}
+
+// listExpiredWith returns the replaced versions that were deleted together with entry, unless that has been undeleted.
+func (s *shard) listExpiredWith(ctx context.Context, entry *video.Record) ([]*video.Record, error) {
+	state, err := s.readAllVersions(ctx, entry.ID)
+	if err != nil || state.FindRetained(entry.Version) == nil || !state.FindRetained(entry.Version).ExpiresAt.Equal(entry.ExpiresAt) {
+		return nil, err
+	}
+	return state.selectRetained(func(record *video.Record) bool {
+		return record.Deletion.IsZero() && record.FirstCreatedAt.Equal(entry.FirstCreatedAt) && state.IsTrashed(record)
+	}), nil
+}
