@@ -105,7 +105,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	}
 	// After a rebuild, a node that it did not read may have a version of the ID.
 	action := d.action
-	if d.retired, action.MayLackVersions = state.Current, d.isDuringRebuild || getHistory(ctx).incarnation > 0; d.isDuringRebuild {
+	if d.retired, action.MayLackVersions = state.Current, d.isDuringRebuild || state.Current == nil && getHistory(ctx).incarnation > 0; d.isDuringRebuild {
 		if err := checkChallenge(ctx); err != nil {
 			return nil, err
 		}

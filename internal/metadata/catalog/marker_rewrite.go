@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -36,7 +37,10 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	if state.Takedown != nil {
 		return c.writeTakedownMarkers(ctx, batch, state)
 	}
-	return c.writeMarkers(ctx, batch)
+	if err := c.writeMarkers(ctx, batch); !errors.Is(err, ErrTooFewInRange) || getHistory(ctx).requiresRange {
+		return err
+	}
+	return nil
 }
 
 // ListNoticeMarkers returns, by video ID, the markers of the undelivered notices of the selected videos.

@@ -99,7 +99,6 @@ func (p *Purge) setSums(records []*video.Record) {
 func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVersion *video.Version, precondition video.Precondition) (*Purge, error) {
 	purge := &Purge{PublicVersion: publicVersion}
 	return purge, c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
-		getHistory(ctx).requiresRange = true
 		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) {
 			current, retained := state.Current, state.selectRetained(purge.isSelected)
 			switch {
@@ -116,7 +115,6 @@ func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVe
 
 // PurgeVersion is PurgeRetainedVersions for one record of a version that may have been converted. Call it within RunRepeatableWrite.
 func (c *Catalog) PurgeVersion(ctx context.Context, reference video.Reference) error {
-	getHistory(ctx).requiresRange = true
 	return c.purgeOnce(ctx, reference.ID, &Purge{PublicVersion: &reference.Version}, func(state *storedState) ([]*video.Record, error) {
 		if state.Current != nil && state.Current.Version == reference.Version {
 			return nil, newVersionCurrentError(state.Current)
@@ -133,6 +131,9 @@ func newVersionCurrentError(current *video.Record) error {
 
 // purgeOnce takes effect with its first batch, which is conditional on the current record that selectRecords has seen.
 func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, selectRecords func(*storedState) ([]*video.Record, error)) error {
+	if current := getHistory(ctx); current != nil && !purge.IsErasure {
+		current.requiresRange = true
+	}
 	var purged []*video.Record
 	var batches [][]*video.Record
 	err := c.updateOnce(ctx, id, &Receipt{Purge: purge}, func(ctx context.Context) (next *change, err error) {
