@@ -18,6 +18,7 @@ type Demand struct {
 	CacheBytes int64    // the capacity of the gateway's segment cache
 	Streams    StreamCounts
 	Reads      ReadProfile
+	Shedding   SheddingReport `cbor:",omitzero"`
 }
 
 // ReadProfile describes the reads of all videos.

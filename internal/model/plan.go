@@ -11,6 +11,7 @@ type Plan struct {
 	ID        uint64
 	Servers   []ServerPlan // indexed by video.NodeID
 	Admission AdmissionPlan
+	Shedding  SheddingPlan `cbor:",omitzero"`
 }
 
 // ServerPlan is the plan for one storage node.

@@ -62,7 +62,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		growth := 1 + p.pausedShare*p.videos.reads.computeFallbackGrowth(p.fleet.unit)
 		// The reserve applies here only: the limit without a pause already falls as the queues grow.
 		pausedUsage = applyLimits(paused, func(node int) float64 {
-			return (1 - p.config.AdmissionReserve) * (sustainedLimit + excesses[node]) / growth
+			return (1 - p.computeReserve()) * (sustainedLimit + excesses[node]) / growth
 		})
 	}
 	p.statistics.AdmissionUsage = max(usage, pausedUsage)

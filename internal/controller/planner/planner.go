@@ -36,6 +36,7 @@ type Planner struct {
 	copyCredit           float64   // storage operations that new copies may spend
 	urgentCopyProposedAt time.Time // the last proposal of an extra copy for a crowd
 	statistics           Statistics
+	shedding             shedding
 }
 
 // New returns a Planner for one term of leadership.
@@ -71,6 +72,7 @@ func (p *Planner) Step(input Input) Output {
 	p.fleet.smoothUtilizations(balance, elapsed)
 	p.plan = &model.Plan{ID: uint64(p.now.UnixNano()), Servers: p.planServers(balance)}
 	p.statistics = p.computeStatistics(balance)
+	p.planShedding(input.Demand, elapsed)
 	p.planAdmission(balance)
 
 	output := Output{Plan: p.plan}

@@ -152,4 +152,5 @@ type Statistics struct {
 	AdmissionUsage float64
 	ExtraCopies    int
 	ExtraBytes     int64
+	Shedding       model.SheddingStatus
 }
