@@ -3,6 +3,8 @@ package storage
 import (
 	"crypto/tls"
 	"slices"
+
+	"github.com/sovira/vodstore/internal/fragment/transport"
 )
 
 // refuseEarlyReaders fails the handshake of the read protocol until the node is ready, so a
@@ -12,5 +14,5 @@ func (s *server) refuseEarlyReaders(hello *tls.ClientHelloInfo) (*tls.Config, er
 	if isReader && !s.Ready.Load() {
 		return nil, errNotReady
 	}
-	return nil, nil
+	return transport.SelectConfig(s.Server.TLSConfig, hello), nil
 }

@@ -85,7 +85,7 @@ func (p *Peer) endConnection(cause error) {
 }
 
 func (c *clientConnection) performHandshake(config *tls.Config) (greeting responseHeader, err error) {
-	secure := tls.Client(c.socket, config)
+	secure := tls.Client(c.socket, c.socket.beginHandshake(config, true))
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return greeting, err
 	}

@@ -55,7 +55,19 @@ func Register(httpServer *http.Server, listener net.Listener, handler Handler, l
 			logger.Debug("read connection closed", "client", secure.RemoteAddr(), "error", err)
 		}
 	}
+	httpServer.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return SelectConfig(httpServer.TLSConfig, hello), nil
+	}
 	return socketListener{listener}
+}
+
+// SelectConfig is the result of GetConfigForClient on a registered server. A replacement of that function must return it too.
+func SelectConfig(config *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
+	accepted, isSocket := hello.Conn.(*socket)
+	if !isSocket || !slices.Contains(hello.SupportedProtos, encryptedProtocol) {
+		return nil
+	}
+	return accepted.beginHandshake(config, false)
 }
 
 type server struct {

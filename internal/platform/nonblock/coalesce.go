@@ -1,7 +1,6 @@
 package nonblock
 
 import (
-	"crypto/tls"
 	"net"
 
 	"github.com/sovira/vodstore/internal/platform/buffer"
@@ -9,8 +8,8 @@ import (
 
 // Unwrap returns the *Conn that connection is, embeds, or is a TLS layer on, or nil.
 func Unwrap(connection net.Conn) *Conn {
-	if secure, found := connection.(*tls.Conn); found {
-		connection = secure.NetConn()
+	if layer, found := connection.(interface{ NetConn() net.Conn }); found {
+		return Unwrap(layer.NetConn())
 	}
 	if wrapper, found := connection.(interface{ getConn() *Conn }); found {
 		return wrapper.getConn()

@@ -10,6 +10,8 @@ import (
 
 const (
 	corkBytes = 128 << 10
+	// A write of minUncorkedBytes is sent at once, because copying it would cost more than its system call.
+	minUncorkedBytes = 32 << 10
 	// maxCorkDelay ends the wait of a writer that flow control has stopped.
 	maxCorkDelay = time.Millisecond
 )
@@ -23,7 +25,7 @@ type corkState struct {
 	length int
 }
 
-// Cork makes Write collect data for up to maxCorkDelay, until Uncork. Unlike Coalesce it is for
+// Cork makes Write collect small writes for up to maxCorkDelay, until Uncork. Unlike Coalesce it is for
 // writes of other goroutines, such as the frames of HTTP/2, and calls may overlap.
 func (c *Conn) Cork() {
 	c.cork.timerOnce.Do(func() { c.cork.timer = time.AfterFunc(maxCorkDelay, c.flushCorked) })
@@ -46,7 +48,7 @@ func (c *Conn) flushCorked() {
 
 func (c *Conn) writeCorked(data []byte) (int, error) {
 	cork := &c.cork
-	if cork.count.Load() == 0 || cork.length+len(data) > corkBytes {
+	if cork.count.Load() == 0 || len(data) >= minUncorkedBytes || cork.length+len(data) > corkBytes {
 		if err := c.sendCorked(data); err != nil {
 			return 0, err
 		}
