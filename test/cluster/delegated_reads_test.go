@@ -1,0 +1,114 @@
+package cluster_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+func TestViewersGatewayReadsTheBytes(t *testing.T) {
+	t.Parallel()
+	const segmentCount, gatewayCount = 30, 3
+	owner := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: gatewayCount, CacheBytes: 16 << 20})
+	// The senders alternate, so that neither adopts a stream.
+	selectSender := func(requestIndex int) harness { return owner.selectGateway(1 + requestIndex%2) }
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		paths := owner.startStream(t, owner.upload(t, "probe", generateContent(1, 10)))
+		for index := range 2 {
+			selectSender(index).readSegments(t, paths)
+			require.Positive(t, selectSender(index).readCounter(t, "delegated_bytes_total"))
+		}
+	}, waitTimeout, pollInterval, "the gateways know each other")
+	// measureIncrease returns the increase of each counter of all gateways during action.
+	measureIncrease := func(action func()) map[string]int {
+		increase := map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": 0, "cache_misses_total": 0, "manifest_reads_total": 0}
+		for name := range increase {
+			increase[name] = -owner.sumCounter(t, name)
+		}
+		action()
+		for name := range increase {
+			increase[name] += owner.sumCounter(t, name)
+		}
+		return increase
+	}
+
+	t.Run("no byte of a segment passes the owner", func(t *testing.T) {
+		content := generateContent(2, segmentCount*segmentBytes)
+		paths := owner.startStream(t, owner.upload(t, "pilot", content))
+		require.Equal(t, map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": len(content), "cache_misses_total": segmentCount, "manifest_reads_total": 0},
+			measureIncrease(func() {
+				for index, segmentPath := range paths {
+					require.True(t, bytes.Equal(content[index*segmentBytes:][:segmentBytes], selectSender(index).get(t, segmentPath).body))
+				}
+			}))
+		increase := measureIncrease(func() {
+			received := selectSender(0).get(t, paths[1], "Range", "bytes=7-").requireStatus(t, http.StatusPartialContent)
+			require.True(t, bytes.Equal(content[segmentBytes+7:2*segmentBytes], received.body))
+			require.Equal(t, fmt.Sprintf("bytes 7-%d/%d", segmentBytes-1, segmentBytes), received.header.Get("Content-Range"))
+		})
+		require.Equal(t, segmentBytes-7, increase["delegated_bytes_total"])
+	})
+
+	t.Run("a crowd shares the cache of the gateway that it reaches", func(t *testing.T) {
+		content := generateContent(3, segmentBytes)
+		record := owner.upload(t, "premiere", content)
+		increase := measureIncrease(func() {
+			for range 10 {
+				require.True(t, bytes.Equal(content, selectSender(0).readSegments(t, owner.startStream(t, record))))
+			}
+		})
+		require.Equal(t, 1, increase["cache_misses_total"])
+		require.Zero(t, increase["forwarded_bytes_total"])
+	})
+
+	t.Run("video and audio share one read in any order", func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "clip.mp4")
+		arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=48 -f lavfi -i sine=d=48 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
+		output, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		source, err := os.ReadFile(file)
+		require.NoError(t, err)
+		record := decodeBody[api.Video](t, owner.send(t, http.MethodPut, "/v1/videos/clip", source).requireStatus(t, http.StatusCreated))
+		videoPaths, bodies := owner.startStream(t, record), sync.Map{}
+		readPath := func(senderIndex int, path string) { bodies.Store(path, selectSender(senderIndex).get(t, path).body) }
+		getAudioPath := func(videoPath string) string { return strings.Replace(videoPath, "/0/", "/1/", 1) }
+		third := len(videoPaths) / 3
+		increase := measureIncrease(func() {
+			for _, videoPath := range videoPaths[:third] {
+				readPath(0, videoPath)
+				readPath(1, getAudioPath(videoPath))
+			}
+		})
+		require.Equal(t, third, increase["cache_misses_total"])
+		require.Less(t, increase["forwarded_bytes_total"], increase["delegated_bytes_total"]/5, "only the audio is relayed")
+		increase = measureIncrease(func() {
+			for _, videoPath := range videoPaths[third : 2*third] {
+				readPath(0, getAudioPath(videoPath))
+				readPath(1, videoPath)
+			}
+		})
+		require.Equal(t, third, increase["cache_misses_total"])
+		for _, videoPath := range videoPaths[2*third:] {
+			var group sync.WaitGroup
+			group.Go(func() { readPath(0, videoPath) })
+			group.Go(func() { readPath(1, getAudioPath(videoPath)) })
+			group.Wait()
+		}
+		for path, body := range bodies.Range {
+			require.True(t, bytes.Equal(owner.get(t, path.(string)).requireStatus(t, http.StatusOK).body, body.([]byte)), path)
+		}
+	})
+}
