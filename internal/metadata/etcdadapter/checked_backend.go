@@ -93,6 +93,11 @@ func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter)
 }
 
 func (b *checkedBackend) putChecksum(transaction backend.UnsafeReadWriter) {
+	member := b.files.members[0]
+	if pending := *getPrivateField[*bolt.Tx](transaction, "tx"); pending != nil {
+		newPathChecker(pending).checkRange(openCheckedBucket(pending, schema.Meta.Name()), nil, []byte{0xff}, 0)
+		checkWritePath(pending, schema.Members.Name(), schema.BackendMemberKey(member.ID))
+	}
 	if b.etcdHooks != nil {
 		b.etcdHooks.OnPreCommitUnsafe(transaction)
 	}
@@ -101,7 +106,6 @@ func (b *checkedBackend) putChecksum(transaction backend.UnsafeReadWriter) {
 	if cause := b.divergence.cause.Load(); cause != nil {
 		checksum.Damage = (*cause).Error()
 	}
-	member := b.files.members[0]
 	value, _ := json.Marshal(memberEntry{*member, &checksum}) // Strings and integers cannot fail.
 	transaction.UnsafePut(schema.Members, schema.BackendMemberKey(member.ID), value)
 }
@@ -124,14 +128,18 @@ func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Bac
 
 // readRange has no way to return an error, and etcd ends the process if a single key is absent. So
 // damage gives an empty entry, and the Server withholds every response from then on.
-func (b *checkedBackend) readRange(reader backend.UnsafeReader, reportDamage func(error), bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+func (b *checkedBackend) readRange(reader backend.UnsafeReader, checkPages func(), reportDamage func(error), bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+	readEntries := func() {
+		checkPages()
+		keys, values = reader.UnsafeRange(bucket, key, endKey, limit)
+	}
 	if bucket.ID() != schema.Key.ID() {
-		guardRead(reportDamage, func() { keys, values = reader.UnsafeRange(bucket, key, endKey, limit) })
+		guardRead(reportDamage, readEntries)
 		return keys, values
 	}
 	isIntact := false
 	guardRead(reportDamage, func() {
-		keys, values = reader.UnsafeRange(bucket, key, endKey, limit)
+		readEntries()
 		expected := b.table.getView().entries
 		for index := range keys {
 			// The mapped page may be read from the disk again after the check.
@@ -161,6 +169,8 @@ type checkedReadTx struct {
 	database     *checkedBackend
 	reportDamage func(error)
 	openedBucket backend.Bucket // the last one, or nil
+	openedPages  *bolt.Bucket   // of openedBucket, or nil
+	paths        pathChecker    // of openedPages
 }
 
 // openBucket fills etcd's cache of buckets, which would keep its mutex locked if the root page is invalid.
@@ -171,17 +181,19 @@ func (t *checkedReadTx) openBucket(bucket backend.Bucket) {
 	if _, isCached := buckets[bucket.ID()]; !isCached {
 		var opened *bolt.Bucket // etcd reads nil as an empty bucket.
 		transaction := *getPrivateField[*bolt.Tx](t.ReadTx, "baseReadTx", "tx")
-		guardRead(t.reportDamage, func() { opened = transaction.Bucket(bucket.Name()) })
+		guardRead(t.reportDamage, func() { opened = openCheckedBucket(transaction, bucket.Name()) })
 		buckets[bucket.ID()] = opened
 	}
-	t.openedBucket = bucket
+	if t.openedBucket, t.openedPages = bucket, buckets[bucket.ID()]; t.openedPages != nil {
+		t.paths = newPathChecker(t.openedPages.Tx())
+	}
 }
 
 func (t *checkedReadTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
 	if t.openedBucket == nil || t.openedBucket.ID() != bucket.ID() {
 		t.openBucket(bucket)
 	}
-	return t.database.readRange(t.ReadTx, t.reportDamage, bucket, key, endKey, limit)
+	return t.database.readRange(t.ReadTx, func() { t.paths.checkRange(t.openedPages, key, endKey, limit) }, t.reportDamage, bucket, key, endKey, limit)
 }
 
 type checkedBatchTx struct {
@@ -190,22 +202,35 @@ type checkedBatchTx struct {
 }
 
 func (t checkedBatchTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
-	return t.database.readRange(t.BatchTx, t.database.reportApplyDamage, bucket, key, endKey, limit)
+	checkPages := func() {
+		newPathChecker(t.getTransaction()).checkRange(openCheckedBucket(t.getTransaction(), bucket.Name()), key, endKey, limit)
+	}
+	return t.database.readRange(t.BatchTx, checkPages, t.database.reportApplyDamage, bucket, key, endKey, limit)
+}
+
+func (t checkedBatchTx) getTransaction() *bolt.Tx { return *getPrivateField[*bolt.Tx](t.BatchTx, "tx") }
+
+// guardWrite is guardRead for a change of key.
+func (t checkedBatchTx) guardWrite(bucket backend.Bucket, key []byte, write func()) {
+	guardRead(t.database.reportApplyDamage, func() {
+		checkWritePath(t.getTransaction(), bucket.Name(), key)
+		write()
+	})
 }
 
 func (t checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
 	t.database.table.recordPut(bucket.Name(), key, value)
-	guardRead(t.database.reportApplyDamage, func() { t.BatchTx.UnsafePut(bucket, key, value) })
+	t.guardWrite(bucket, key, func() { t.BatchTx.UnsafePut(bucket, key, value) })
 }
 
 func (t checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
 	t.database.table.recordPut(bucket.Name(), key, value)
-	guardRead(t.database.reportApplyDamage, func() { t.BatchTx.UnsafeSeqPut(bucket, key, value) })
+	t.guardWrite(bucket, key, func() { t.BatchTx.UnsafeSeqPut(bucket, key, value) })
 }
 
 func (t checkedBatchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
 	if bucket.ID() == schema.Key.ID() {
 		t.database.table.recordDelete(key)
 	}
-	guardRead(t.database.reportApplyDamage, func() { t.BatchTx.UnsafeDelete(bucket, key) })
+	t.guardWrite(bucket, key, func() { t.BatchTx.UnsafeDelete(bucket, key) })
 }
