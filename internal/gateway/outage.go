@@ -2,16 +2,97 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/gateway/fallback"
+	"github.com/sovira/vodstore/internal/gateway/markerquorum"
+	"github.com/sovira/vodstore/internal/gateway/readiness"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// outageState is what a gateway needs to serve without a majority of the metadata members.
-type outageState struct{}
+const (
+	staleRegistryTimeout = 5 * time.Second
+	// fallbackCacheDivisor gives the size of the fallback's cache from that of the open versions.
+	fallbackCacheDivisor = 4
+)
+
+// outageState is what a gateway needs to serve without a majority of the metadata members, and to notice faults of its own.
+type outageState struct {
+	prover    markerquorum.Prover
+	fallback  *fallback.Reader
+	readiness *readiness.Monitor
+}
 
 // prepareOutages must precede every read of the catalog.
-func (g *gateway) prepareOutages(int64, prometheus.Registerer) {}
+func (g *gateway) prepareOutages(versionBytes int64, metrics prometheus.Registerer) {
+	g.catalog.MonitorMajorities()
+	g.outage.prover.Nodes, g.outage.prover.Now = markerquorum.Connections{SendQuery: g.reader.Query, Client: g.node.Client}, g.catalog.Now
+	g.outage.fallback = fallback.NewReader(fallback.Config{
+		Markers: &g.outage.prover, GetIncarnation: g.versions.Takedowns.GetIncarnation, CacheBytes: versionBytes / fallbackCacheDivisor, Metrics: metrics,
+	})
+	g.versions.Fallback, g.outage.readiness = g.outage.fallback, g.newReadinessMonitor(metrics)
+}
 
 func (g *gateway) pollMarkers(ctx context.Context) {
-	g.versions.Takedowns.PollMarkers(ctx, g.node.Client, g.listRegisteredNodes)
+	g.versions.Takedowns.PollMarkers(ctx, g.outage.prover.Nodes, g.listRegisteredNodes)
+}
+
+// addOutageHandling lets playback read its video without a majority, and makes every other request fail promptly.
+func (g *gateway) addOutageHandling(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx := kv.WithEarlyFailure(request.Context())
+		if isSafe := request.Method == http.MethodGet || request.Method == http.MethodHead; isSafe && isNeededForPlayback(request.URL.Path) {
+			ctx = kv.WithFallback(ctx, g.outage.fallback)
+		}
+		next.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+// isNeededForPlayback includes the two requests that give an application a playback path.
+func isNeededForPlayback(path string) bool {
+	id, isOfVideo := strings.CutPrefix(path, "/v1/videos/")
+	return !strings.HasPrefix(path, "/v1/") || isOfVideo && !strings.Contains(strings.TrimSuffix(id, "/link"), "/")
+}
+
+// loadStaleRegistry lets a gateway start while shard 0 has no majority. It reports whether it has loaded the registry.
+func (g *gateway) loadStaleRegistry(ctx context.Context) bool {
+	for g.registry.Load() == nil {
+		if _, err := g.catalog.GetFence(kv.WithEarlyFailure(ctx)); errors.Is(err, kv.ErrUnavailable) && g.readStaleRegistry(ctx) {
+			g.node.Logger.Warn("starting without a majority of the metadata members, from the registry of one")
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-g.registry.Loaded():
+		case <-time.After(rebuildPollInterval):
+		}
+	}
+	return false
+}
+
+func (g *gateway) readStaleRegistry(ctx context.Context) (isLoaded bool) {
+	ctx, cancel := context.WithTimeout(ctx, staleRegistryTimeout)
+	defer cancel()
+	ctx, view := kv.WithStaleReads(ctx)
+	control, err := g.catalog.Shards[0].ReadKeys(ctx, schema.ReconcileKey, schema.ShardCountKey)
+	if isComplete := err == nil && control[schema.ReconcileKey] == nil && control[schema.ShardCountKey] != nil; !isComplete {
+		return false
+	}
+	return g.nodeWatcher.LoadFirst(ctx, func(nodes []cluster.Node) bool {
+		hasStorage := slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleStorage })
+		if hasStorage {
+			g.versions.Takedowns.SetRegistryTime(view.GetPosition().CurrentAt)
+			g.wasCatalogComplete.Store(true) // Each read of a video checks its own shard.
+		}
+		return hasStorage
+	})
 }

@@ -2,13 +2,24 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/http"
+	"syscall"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/gateway/readiness"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const maxConnectTime = 30 * time.Second
 
-// connectNodes makes the gateway ready once it has connected to the storage nodes, and until ctx ends.
+// connectNodes makes the gateway ready once it has connected to the storage nodes, and then follows its faults until ctx ends.
 func (g *gateway) connectNodes(ctx context.Context) {
 	select {
 	case <-g.registry.Loaded():
@@ -22,7 +33,7 @@ func (g *gateway) connectNodes(ctx context.Context) {
 	g.node.Ready.Store(true)
 	close(g.nodesConnected)
 	g.node.Logger.Info("gateway is ready", "connect_seconds", time.Since(startedAt).Seconds())
-	<-ctx.Done()
+	g.outage.readiness.Run(ctx)
 	g.node.Ready.Store(false)
 }
 
@@ -46,4 +57,47 @@ func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	return g.playback.Serve(writer, request)
+}
+
+// newReadinessMonitor also serves the probes of other gateways.
+func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.Monitor {
+	const probeProcedure control.Procedure[readiness.ProbeRequest, readiness.Condition] = "/vodstore.v1.Gateway/ProbeCondition"
+	gauge := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
+		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata or isolated.",
+	}, []string{"fault"})
+	monitor := &readiness.Monitor{Config: readiness.Config{
+		Name:        g.node.Name,
+		ListNodes:   func() []cluster.Node { return g.registry.Load().Nodes },
+		HasMetadata: g.versions.Takedowns.IsCatalogReachable,
+		PingStorage: func(ctx context.Context, id video.NodeID) error {
+			_, err := control.Ping.Query(ctx, g.reader.Query, id, &control.Empty{})
+			if errors.Is(err, transport.ErrQueryUnsupported) && !g.reader.GetServerState(id).Suspected {
+				return nil
+			}
+			return err
+		},
+		ProbePeer: func(ctx context.Context, address string, request *readiness.ProbeRequest) (*readiness.Condition, error) {
+			return probeProcedure.Call(ctx, g.node.Client, address, request)
+		},
+		IsHostReachable: isHostReachable,
+		OnChange: func(fault readiness.Fault) {
+			g.node.Ready.Store(fault == "")
+			if gauge.Reset(); fault == "" {
+				g.node.Logger.Info("gateway is ready again")
+			} else {
+				gauge.WithLabelValues(string(fault)).Set(1)
+				g.node.Logger.Warn("gateway is unready, so that others take its traffic", "fault", fault)
+			}
+		},
+	}}
+	probeProcedure.Handle(g.node.Mux, monitor.ServeProbe)
+	return monitor
+}
+
+func isHostReachable(ctx context.Context, address string) bool {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = connection.Close() // Nothing was sent.
+	}
+	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/gateway/playback"
+	"github.com/sovira/vodstore/internal/gateway/readiness"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -37,6 +40,8 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		nodesConnected: make(chan struct{}),
 	}
 	defer g.reader.Close()
+	g.nodeWatcher = &registry.NodeWatcher{}
+	g.outage.readiness = &readiness.Monitor{Config: readiness.Config{ListNodes: func() []cluster.Node { return nil }, HasMetadata: func(time.Duration) bool { return true }}}
 	g.setNodes([]cluster.Node{{ID: 1, Role: cluster.RoleStorage, Address: transporttest.StartServer(t, credentials, idleStorage{})}})
 	require.False(t, g.node.Ready.Load())
 	ctx, cancel := context.WithCancel(t.Context())

@@ -40,6 +40,9 @@ func (g *gateway) checkCatalog(ctx context.Context) error {
 
 // waitForCompleteCatalog returns once the catalog has been complete, or when ctx ends.
 func (g *gateway) waitForCompleteCatalog(ctx context.Context) {
+	if g.loadStaleRegistry(ctx) {
+		return
+	}
 	for g.checkCatalog(ctx) != nil {
 		if !wait.Sleep(ctx, rebuildPollInterval) {
 			return

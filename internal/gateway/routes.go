@@ -61,7 +61,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiHandler := crossOrigin.Handler(restHandler)
 	otherHandler := crossOrigin.Handler(mux)
 	playbackHandler := g.addRebuildGate(g.responder.Adapt(g.servePlayback))
-	return addUploadSlash(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return g.addOutageHandling(addUploadSlash(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, playback.PathPrefix) && request.Method != http.MethodOptions:
@@ -71,7 +71,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		default:
 			otherHandler.ServeHTTP(writer, request)
 		}
-	})), nil
+	}))), nil
 }
 
 // addUploadSlash serves tus.BasePath without its final slash, because tus clients do not follow a redirect.

@@ -16,5 +16,6 @@ func (s *server) handleDrainedNotice(_ context.Context, notice *control.DrainedN
 		return nil, fmt.Errorf("%s has revision %d of its registration, expected %d", s.Name, s.registration.Revision, notice.Revision)
 	}
 	s.registration.Mode = cluster.ModeDrained
+	s.markers.RecordDrain()
 	return &control.Empty{}, nil
 }

@@ -21,8 +21,8 @@ const markerSyncAdvance = 24 * time.Hour
 func (s *server) handleMarkerProcedures() {
 	s.markers = markerstore.New(markerstore.Config{
 		Directories: s.config.DataDir, GetDiskStates: s.listDiskStates, ScheduleSync: s.scheduleMarkerSync, Now: time.Now, Logger: s.Logger,
-		GetIncarnation: s.getIncarnation,
-		LocateCopy:     func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
+		GetIncarnation: s.getIncarnation, IsDrained: s.isDrained,
+		LocateCopy: func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
 	})
 	handleProcedure(s, control.WriteMarkers, s.markers.WriteMarkers)
 	handleProcedure(s, control.ListMarkers, s.markers.ListMarkers)
@@ -32,14 +32,27 @@ func (s *server) handleMarkerProcedures() {
 	handleProcedure(s, control.DescribeCopy, s.describeCopy)
 }
 
+// HandleQuery implements transport.QueryHandler.
+func (h *readHandler) HandleQuery(body []byte) ([]byte, error) {
+	s, mux := (*server)(h), control.QueryMux{}
+	control.ListRemovals.HandleQuery(mux, s.listRemovals)
+	control.GetLastWrite.HandleQuery(mux, s.markers.GetLastWrite)
+	control.Ping.HandleQuery(mux, func(context.Context, *control.Empty) (*control.Empty, error) { return &control.Empty{}, nil })
+	return mux.ServeQuery(body, s.checkNodeID)
+}
+
 func (s *server) listRemovals(ctx context.Context, request *control.ListRemovalsRequest) (*control.RemovalList, error) {
 	list, err := s.markers.ListRemovals(ctx, request)
 	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		list.IsDrained = s.registration.Mode == cluster.ModeDrained || s.registration.IsRetired
+		list.IsDrained = s.isDrained()
 	}
 	return list, err
+}
+
+func (s *server) isDrained() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.registration.Mode == cluster.ModeDrained || s.registration.IsRetired
 }
 
 func (s *server) getIncarnation() uint64 {

@@ -36,13 +36,14 @@ type Writer struct {
 }
 
 type nodeTable struct {
-	registered  []cluster.Node
-	ring        Ring
-	removalRing RemovalRing
-	draining    []video.NodeID
-	unlisted    []video.NodeID
-	retired     []video.NodeID
-	addresses   map[video.NodeID]string
+	registered     []cluster.Node
+	ring           Ring
+	removalRing    RemovalRing
+	draining       []video.NodeID
+	unlisted       []video.NodeID
+	retired        []video.NodeID
+	isKnownDrained map[video.NodeID]bool
+	addresses      map[video.NodeID]string
 	// allRetired is nil until a removal has needed it. Each retirement replaces the table.
 	allRetired atomic.Pointer[cluster.RetiredNodes]
 }
@@ -64,12 +65,15 @@ func Attach(store *catalog.Catalog, client *http.Client) *Writer {
 
 // SetNodes replaces the registered nodes.
 func (w *Writer) SetNodes(nodes []cluster.Node) {
-	table := &nodeTable{registered: nodes, ring: NewRing(nodes), removalRing: NewRemovalRing(nodes), addresses: map[video.NodeID]string{}}
+	table := &nodeTable{registered: nodes, ring: NewRing(nodes), removalRing: NewRemovalRing(nodes), addresses: map[video.NodeID]string{}, isKnownDrained: map[video.NodeID]bool{}}
 	for _, node := range nodes {
 		if node.Role == cluster.RoleStorage {
 			table.addresses[node.ID] = node.Address
 			if node.Mode == cluster.ModeDraining {
 				table.draining = append(table.draining, node.ID)
+			}
+			if node.Mode == cluster.ModeDrained && !node.MayMissDrain {
+				table.isKnownDrained[node.ID] = true
 			}
 			if node.IsUnlisted {
 				table.unlisted = append(table.unlisted, node.ID)
@@ -121,11 +125,9 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
-		leased, err := w.listLeasedNodes(ctx, write.nodeTable)
-		if err != nil {
-			return fmt.Errorf("%w (video %q): %w", catalog.ErrTooFewInRange, batch.VideoID, err)
-		}
-		return write.writeToRange(ctx, leased)
+		return w.spreadRemoval(ctx, write)
+	} else if batch.Revision != 0 && !batch.OmitsWitnesses {
+		return write.spreadChange(ctx)
 	}
 	return nil
 }
@@ -223,7 +225,7 @@ func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 	w.isCalled[target.Node] = true
 	w.pendingCount++
 	request := &control.WriteMarkersRequest{
-		Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation, NeedsRosterLimit: w.needsRosterLimit(), NeedsRebuiltIncarnation: w.RebuiltIncarnation != nil,
+		Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation, Revision: &w.Revision, NeedsRosterLimit: w.needsRosterLimit(), NeedsRebuiltIncarnation: w.RebuiltIncarnation != nil,
 	}
 	for index := range request.Markers {
 		request.Markers[index].Key = target.Key(request.Markers[index].Key.Version)

@@ -3,7 +3,7 @@ package markers
 import "time"
 
 const (
-	// RegistryLease is how long a gateway without metadata trusts the ranges of its registry. It equals the default lifetime of a stream.
+	// RegistryLease is how long a gateway without metadata trusts its registry. It equals the default lifetime of a stream.
 	RegistryLease = 24 * time.Hour
 	// RetirementDelay is how long a removed node stays in the ranges if it may not know of its drain. It allows for wrong clocks.
 	RetirementDelay = RegistryLease + time.Hour

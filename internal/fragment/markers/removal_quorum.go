@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -71,8 +72,48 @@ func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder 
 	return true
 }
 
+// spreadRemoval returns nil once every gateway without metadata would learn of the removal of write, or stop serving.
+func (w *Writer) spreadRemoval(ctx context.Context, write *quorumWrite) error {
+	leased, err := w.listLeasedNodes(ctx, write.nodeTable)
+	if err != nil {
+		return fmt.Errorf("%w (video %q): %w", catalog.ErrTooFewInRange, write.VideoID, err)
+	}
+	if missedCount := write.writeToRange(ctx, write.listRange(leased)); missedCount > maxMissedNodes {
+		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)",
+			catalog.ErrTooFewInRange, missedCount, write.VideoID, maxMissedNodes, RetirementDelay)
+	}
+	return checkLostQuorum(leased, write.VideoID)
+}
+
+// checkLostQuorum refuses a removal while the nodes that were declared lost may be all that a gateway needs. No marker can reach such a gateway.
+func checkLostQuorum(leased cluster.RetiredNodes, videoID string) error {
+	var names []string
+	var retiredAt int64
+	for _, node := range leased {
+		if node.MayFormQuorum {
+			names, retiredAt = append(names, node.Name), max(retiredAt, node.RetiredAt)
+		}
+	}
+	if len(names) < video.TotalFragments-MaxUnreadNodes { // That is the smallest quorum of a cluster with a video.
+		return nil
+	}
+	slices.Sort(names)
+	return fmt.Errorf("%w (the removal of video %q has taken effect, except on a gateway that may be cut off together with the %d lost nodes %.200s; it is confirmed once they return, or from %s)",
+		catalog.ErrTooFewInRange, videoID, len(names), strings.Join(names, " "), time.Unix(retiredAt, 0).Add(RetirementDelay).UTC().Format(time.RFC3339))
+}
+
+// spreadChange returns nil once a start without metadata would learn of the write. Until then it stays pending.
+// Such a start counts no node that knows of its drain.
+func (w *quorumWrite) spreadChange(ctx context.Context) error {
+	nodes := slices.DeleteFunc(w.listRange(nil), func(id video.NodeID) bool { return w.isKnownDrained[id] })
+	if missedCount := w.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
+		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, missedCount, w.VideoID, maxMissedNodes)
+	}
+	return nil
+}
+
 // listLeasedNodes returns the retired nodes whose answers a gateway with an outdated registry may still count.
-func (w *Writer) listLeasedNodes(ctx context.Context, table *nodeTable) (leased map[video.NodeID]bool, err error) {
+func (w *Writer) listLeasedNodes(ctx context.Context, table *nodeTable) (leased cluster.RetiredNodes, err error) {
 	if table.allRetired.Load() == nil {
 		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 		defer cancel()
@@ -82,10 +123,10 @@ func (w *Writer) listLeasedNodes(ctx context.Context, table *nodeTable) (leased 
 		}
 		table.allRetired.Store(&retired)
 	}
-	leased = map[video.NodeID]bool{}
+	leased = cluster.RetiredNodes{}
 	for id, node := range *table.allRetired.Load() {
 		if _, isRegistered := table.addresses[id]; node.MayAnswer && !isRegistered && w.Now().Before(time.Unix(node.RetiredAt, 0).Add(RetirementDelay)) {
-			leased[id] = true
+			leased[id] = node
 		}
 	}
 	return leased, nil
@@ -93,7 +134,7 @@ func (w *Writer) listLeasedNodes(ctx context.Context, table *nodeTable) (leased 
 
 // listRange includes the nodes that only a roster names, because a catalog that is being rebuilt may lack any number.
 // The leased nodes displace no others.
-func (w *quorumWrite) listRange(leased map[video.NodeID]bool) []video.NodeID {
+func (w *quorumWrite) listRange(leased cluster.RetiredNodes) []video.NodeID {
 	ring, unregistered := w.removalRing, map[video.NodeID]cluster.Node{}
 	for id := range leased {
 		unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
@@ -109,18 +150,18 @@ func (w *quorumWrite) listRange(leased map[video.NodeID]bool) []video.NodeID {
 		ring = NewRemovalRing(slices.AppendSeq(slices.Clone(w.registered), maps.Values(unregistered)))
 	}
 	limit := w.getRosterLimit()
-	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool { return limit.Includes(id) && !leased[id] })
+	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool { return limit.Includes(id) && !leased.Contains(id) })
 }
 
-// writeToRange stores the markers on all but maxMissedNodes nodes of the video's range.
-func (w *quorumWrite) writeToRange(ctx context.Context, leased map[video.NodeID]bool) error {
+// writeToRange stores the markers on all but maxMissedNodes of nodes if it can, and returns how many lack them.
+func (w *quorumWrite) writeToRange(ctx context.Context, nodes []video.NodeID) (missedCount int) {
 	hedge, timeout := time.After(hedgeInterval), time.After(writeTimeout)
-	for missed, spareCount := w.listRange(leased), MaxUnreadNodes; ; {
+	for missed, spareCount := nodes, MaxUnreadNodes; ; {
 		missed = slices.DeleteFunc(missed, func(node video.NodeID) bool {
 			return slices.ContainsFunc(w.stored, func(result nodeResult) bool { return result.node == node })
 		})
 		if len(missed) <= maxMissedNodes {
-			return nil
+			return len(missed)
 		}
 		for _, node := range missed {
 			if w.pendingCount < len(missed)-maxMissedNodes+spareCount {
@@ -128,7 +169,7 @@ func (w *quorumWrite) writeToRange(ctx context.Context, leased map[video.NodeID]
 			}
 		}
 		if w.pendingCount == 0 || timeout == nil {
-			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)", catalog.ErrTooFewInRange, len(missed), w.VideoID, maxMissedNodes, RetirementDelay)
+			return len(missed)
 		}
 		select {
 		case result := <-w.results:

@@ -3,13 +3,12 @@ package takedown
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math"
-	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -20,15 +19,8 @@ const (
 	MaxEvidenceAge = 8 * time.Second
 	// UnknownCommitOrder is the commit order of a version whose record the gateway has not read.
 	UnknownCommitOrder = math.MaxUint64
-	// maxCatalogPollAge is the age from which the storage nodes are polled too.
-	maxCatalogPollAge = 2500 * time.Millisecond
 	// demandLifetime exceeds the time between the requests of a playing viewer.
 	demandLifetime = time.Minute
-	// A tick starts at least minCallsPerTick calls, and enough to reach every node within pollInterval.
-	markerTickInterval = 100 * time.Millisecond
-	minCallsPerTick    = 64
-	// maxOrderLag exceeds the time between the choice of a removal's order and its commit.
-	maxOrderLag = time.Minute
 	// A request that finds no evidence, as after a pause of the process, waits for the next poll.
 	evidenceTimeout       = pollInterval
 	evidenceRetryInterval = 50 * time.Millisecond
@@ -36,50 +28,20 @@ const (
 
 // PollMarkers takes removals from the storage nodes for the videos that are in use while their shard is
 // unreachable or incomplete, until ctx ends (journal/marker-polls.md).
-func (m *Monitor) PollMarkers(ctx context.Context, client *http.Client, listNodes func(context.Context) []cluster.Node) {
-	poller, ticker := newMarkerPoller(client, &m.marked), time.NewTicker(markerTickInterval)
-	defer ticker.Stop()
-	var isNeeded map[int]bool
-	var listedAt time.Time
-	for hasNewAnswer, isPolling := false, false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case answer := <-poller.answers:
-			poller.recordAnswer(answer)
-			hasNewAnswer = true
-			continue
-		case <-ticker.C:
-		}
-		catalogPolledAt, isListed := m.getOldestCatalogPoll(), time.Since(listedAt) >= pollInterval
-		if isListed {
-			poller.updateNodes(listNodes(ctx), catalogPolledAt)
-			listedAt = time.Now()
-		}
-		wasPolling, previous := isPolling, isNeeded
-		if isPolling = time.Since(catalogPolledAt) >= maxCatalogPollAge; !isPolling {
-			if isNeeded = nil; wasPolling {
-				poller.clearRemovals()
-			}
-			continue
-		}
-		if isNeeded = m.listNeededPartitions(); isListed || !maps.Equal(isNeeded, previous) {
-			poller.selectNodes(catalogPolledAt, isNeeded)
-		}
-		if hasNewAnswer || len(isNeeded) > len(previous) {
-			poller.updatePollTimes(catalogPolledAt)
-			hasNewAnswer = false
-		}
-		poller.minOrder = uint64(m.catalog.Now().Add(-time.Since(catalogPolledAt) - maxOrderLag).UnixNano())
-		poller.startCalls(ctx, catalogPolledAt, max(minCallsPerTick, len(poller.nodes)/int(pollInterval/markerTickInterval)))
-	}
+func (m *Monitor) PollMarkers(ctx context.Context, nodes markerquorum.Nodes, listNodes func(context.Context) []cluster.Node) {
+	m.marked.Poll(ctx, nodes, listNodes, markerDemand{m})
 }
 
-// listNeededPartitions returns those of the videos whose evidence was checked within demandLifetime, and whose shard is late.
-func (m *Monitor) listNeededPartitions() map[int]bool {
-	isNeeded, isFenceLate := map[int]bool{}, time.Since(*m.incarnationPolledAt.Load()) >= maxCatalogPollAge
+// markerDemand implements markerquorum.Demand.
+type markerDemand struct{ *Monitor }
+
+func (m markerDemand) Now() time.Time { return m.catalog.Now() }
+
+// ListNeededPartitions returns those of the videos whose evidence was checked within demandLifetime, and whose shard is late.
+func (m markerDemand) ListNeededPartitions() map[int]bool {
+	isNeeded, isFenceLate := map[int]bool{}, time.Since(*m.incarnationPolledAt.Load()) >= markerquorum.MaxCatalogPollAge
 	for index := range m.shards {
-		if shard := &m.shards[index]; isFenceLate || time.Since(*shard.completeAt.Load()) >= maxCatalogPollAge {
+		if shard := &m.shards[index]; isFenceLate || time.Since(*shard.completeAt.Load()) >= markerquorum.MaxCatalogPollAge {
 			for partition := range shard.checkedAt {
 				if checkedAt := shard.checkedAt[partition].Load(); checkedAt != nil && time.Since(*checkedAt) < demandLifetime {
 					isNeeded[partition] = true
@@ -90,7 +52,7 @@ func (m *Monitor) listNeededPartitions() map[int]bool {
 	return isNeeded
 }
 
-func (m *Monitor) getOldestCatalogPoll() time.Time {
+func (m markerDemand) GetOldestCatalogPoll() time.Time {
 	oldest := *m.incarnationPolledAt.Load()
 	for index := range m.shards {
 		if completeAt := *m.shards[index].completeAt.Load(); completeAt.Before(oldest) {
@@ -100,19 +62,25 @@ func (m *Monitor) getOldestCatalogPoll() time.Time {
 	return oldest
 }
 
+// SetRegistryTime records that the gateway has started with a registry that may lack the changes since currentAt.
+func (m *Monitor) SetRegistryTime(currentAt time.Time) { m.incarnationPolledAt.Store(&currentAt) }
+
+// PrepareEvidence makes PollMarkers cover a video whose stream starts.
+func (m *Monitor) PrepareEvidence(videoID string) { m.hasEvidence(videoID, 0) }
+
 // hasEvidence also makes PollMarkers cover the video.
 func (m *Monitor) hasEvidence(videoID string, maxAge time.Duration) bool {
 	shard, partition, now := &m.shards[m.catalog.GetShardIndex(videoID)], markers.GetPartition(videoID), time.Now()
 	if checkedAt := shard.checkedAt[partition].Load(); checkedAt == nil || now.Sub(*checkedAt) > pollInterval {
 		shard.checkedAt[partition].Store(new(now))
 	}
-	return now.Sub(selectLatest(*shard.completeAt.Load(), m.marked.getPollTime(partition))) < maxAge
+	return min(now.Sub(*shard.completeAt.Load()), now.Sub(m.marked.GetPollTime(partition))) < maxAge
 }
 
 // CheckMarkers is CheckRemovals, but also returns catalog.ErrNotFound if a storage node has reported the version's removal.
 func (m *Monitor) CheckMarkers(reference video.Reference, commitOrder uint64) error {
 	err := m.CheckRemovals(reference)
-	if err == nil && m.marked.containsVersion(reference, commitOrder) {
+	if err == nil && m.marked.ContainsVersion(reference, commitOrder) {
 		return fmt.Errorf("%w: a storage node reports the removal of version %s of video %q", kv.ErrNotFound, reference.Version, reference.ID)
 	}
 	return err

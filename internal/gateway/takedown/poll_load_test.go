@@ -3,7 +3,6 @@ package takedown
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/markerquorum"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -22,25 +23,34 @@ import (
 // outage is a gateway of 300 storage nodes whose polls of the catalog never succeed.
 type outage struct {
 	*Monitor
+	markerquorum.Nodes
 	callCount, answerDelay atomic.Int64
-	removed                atomic.Pointer[video.Reference]
+	removed                atomic.Pointer[[]control.Removal]
+}
+
+func (o *outage) ListRemovals(context.Context, *cluster.Node, *control.ListRemovalsRequest) (*control.RemovalList, error) {
+	o.callCount.Add(1)
+	list := &control.RemovalList{CompleteAge: time.Hour}
+	if removed := o.removed.Load(); removed != nil {
+		list.Removals = *removed
+	}
+	time.Sleep(time.Duration(o.answerDelay.Load()))
+	return list, nil
+}
+
+func createNodes(count video.NodeID) (nodes []cluster.Node) {
+	for id := range count {
+		nodes = append(nodes, cluster.Node{ID: id + 1, Role: cluster.RoleStorage, Mode: cluster.ModeActive})
+	}
+	return nodes
 }
 
 func runInOutage(t *testing.T, test func(*testing.T, *outage)) {
 	synctest.Test(t, func(t *testing.T) {
 		o := &outage{Monitor: NewMonitor(memoryetcd.Start(t, 2).Connect(), slices.Values([]video.Reference{}), func(video.Reference) {})}
-		mux, nodes := http.NewServeMux(), createNodes(300)
-		control.ListRemovals.Handle(mux, func(context.Context, *control.ListRemovalsRequest) (*control.RemovalList, error) {
-			o.callCount.Add(1)
-			list := &control.RemovalList{CompleteAge: time.Hour}
-			if removed := o.removed.Load(); removed != nil {
-				list.Removals = []control.Removal{{Reference: *removed}}
-			}
-			time.Sleep(time.Duration(o.answerDelay.Load()))
-			return list, nil
-		})
+		nodes := createNodes(300)
 		ctx, cancel := context.WithCancel(t.Context())
-		go o.PollMarkers(ctx, &http.Client{Transport: handlerTransport{mux}}, func(context.Context) []cluster.Node { return nodes })
+		go o.PollMarkers(ctx, o, func(context.Context) []cluster.Node { return nodes })
 		test(t, o)
 		cancel()
 		time.Sleep(time.Minute) // The calls end.
@@ -58,8 +68,8 @@ func TestOutagePollsOnlyTheRangesOfVideosInUse(t *testing.T) {
 		}
 		require.InDelta(t, 52*10, o.callCount.Load(), 52)
 
-		o.removed.Store(&film)
-		time.Sleep(nodePollInterval + markerTickInterval)
+		o.removed.Store(&[]control.Removal{{Reference: film}})
+		time.Sleep(2100 * time.Millisecond)
 		require.ErrorIs(t, o.CheckMarkers(film, 1), kv.ErrNotFound)
 		time.Sleep(demandLifetime)
 		o.callCount.Store(0)
@@ -82,4 +92,23 @@ func TestSlowAnswersGiveEvidenceOfTheirOwnAgeWithoutFurtherCalls(t *testing.T) {
 		}
 		require.LessOrEqual(t, o.callCount.Load(), int64(300*10))
 	})
+}
+
+func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
+	store, ctx := catalogtest.Start(t, 1), t.Context()
+	purged, kept := video.Reference{ID: "film", Version: video.NewVersion()}, video.Reference{ID: "film", Version: video.NewVersion()}
+	monitor := NewMonitor(store, slices.Values([]video.Reference{purged, kept}), func(video.Reference) {})
+	monitor.shards[0].completeAt.Store(new(time.Now().Add(-time.Minute)))
+	require.NoError(t, store.BeginIncarnation(ctx))
+	monitor.pollShard(ctx, 0, 0)
+	require.ErrorIs(t, monitor.CheckEvidence(ctx, kept, 8), kv.ErrUnavailable)
+
+	nodes := &outage{}
+	nodes.removed.Store(&[]control.Removal{{Reference: purged}, {Reference: video.Reference{ID: "film"}, DeletionOrder: 7}})
+	go monitor.PollMarkers(ctx, nodes, func(context.Context) []cluster.Node { return createNodes(20) })
+	require.Eventually(t, func() bool { return monitor.hasEvidence("film", MaxEvidenceAge) }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, monitor.CheckEvidence(ctx, kept, 8))
+	require.ErrorContains(t, monitor.CheckEvidence(ctx, kept, 7), "reports the removal")
+	require.ErrorContains(t, monitor.CheckEvidence(ctx, purged, 8), "reports the removal")
+	require.ErrorIs(t, monitor.CheckEvidence(ctx, purged, 8), kv.ErrNotFound)
 }

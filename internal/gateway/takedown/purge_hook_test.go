@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -190,4 +191,12 @@ func TestBulkDeleteDelaysNoDueEvent(t *testing.T) {
 		}
 		require.Equal(f, "later", claimNotice().Reference.ID)
 	})
+}
+
+type handlerTransport struct{ http.Handler }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.ServeHTTP(recorder, request.WithContext(context.Background()))
+	return recorder.Result(), nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -36,7 +37,7 @@ type Monitor struct {
 	shards       []shardState
 
 	incarnationPolledAt atomic.Pointer[time.Time] // the start of the last poll that confirmed incarnation
-	marked              markedRemovals
+	marked              markerquorum.Removals
 }
 
 type shardState struct {
@@ -199,6 +200,19 @@ func (s *shardState) listUnconfirmed() (references []video.Reference) {
 		references = append(references, reference.(video.Reference))
 	}
 	return references
+}
+
+// GetIncarnation returns that of the catalog when it was last found complete.
+func (m *Monitor) GetIncarnation() uint64 { return m.incarnation.Load() }
+
+// IsCatalogReachable reports whether every shard has answered within maxAge.
+func (m *Monitor) IsCatalogReachable(maxAge time.Duration) bool {
+	for index := range m.shards {
+		if polledAt := m.shards[index].polledAt.Load(); polledAt == nil || time.Since(*polledAt) >= maxAge {
+			return false
+		}
+	}
+	return true
 }
 
 // IsCurrent reports whether every removal of videoID that is older than maxAge has been applied.

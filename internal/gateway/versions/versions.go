@@ -75,7 +75,9 @@ type Table struct {
 	reader    *fetch.Reader
 	versions  *otter.Cache[video.Version, *Version]
 	Takedowns *takedown.Monitor
-	maxBytes  int64
+	// Fallback, unless nil, answers lookups without a majority. It must be set before the first one.
+	Fallback kv.Fallback
+	maxBytes int64
 
 	CatalogLookups, manifestReads prometheus.Counter
 
@@ -107,6 +109,7 @@ func (t *Table) FindOpen(key video.Version) *Version {
 
 // OpenPlacement opens the version of a placement that was read from the catalog after lookupStartedAt.
 func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement, lookupStartedAt time.Time) (*Version, error) {
+	t.Takedowns.PrepareEvidence(placement.ID)
 	version, err := t.load(ctx, placement.Reference(), lookupStartedAt, func(context.Context) (*video.Placement, error) { return placement, nil })
 	if err == nil {
 		version.updatePlacement(placement)
@@ -209,7 +212,7 @@ func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*
 		return nil, err
 	}
 	t.CatalogLookups.Inc()
-	return t.catalog.GetVersion(ctx, reference)
+	return t.catalog.GetVersion(kv.WithFallback(ctx, t.Fallback), reference)
 }
 
 func (t *Table) refresh(ctx context.Context, version *Version) error {

@@ -67,6 +67,7 @@ type Server struct {
 	database       atomic.Pointer[checkedBackend]
 	damage         damageReport
 	isOverQuota    atomic.Bool
+	currentAt      atomic.Pointer[time.Time] // the start of the last successful WaitForCommits
 	refusesClients func() bool
 	peerServer     *http.Server
 	peerTransports []*http.Transport
@@ -107,7 +108,7 @@ func StartServer(c Config) (*Server, error) {
 	s.indexing.Go(func() { nodes.run(ctx) })
 	s.peerServer = c.Node.NewHTTPServer(c.verifySenders(s.verifyRaftSnapshots(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))))
 	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
-		grpc.ChainUnaryInterceptor(c.checkShardCount, s.refuseClientCall),
+		grpc.ChainUnaryInterceptor(c.checkShardCount, s.refuseClientCall, s.describeStaleRead),
 		grpc.ChainStreamInterceptor(s.refuseClientStream, rangeStreamer{s, nodes}.intercept),
 		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),

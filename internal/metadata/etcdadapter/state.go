@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -50,7 +51,14 @@ func (s *Server) GetStatistics() Statistics {
 }
 
 // WaitForCommits returns once the replica has applied every commit from before the call.
-func (s *Server) WaitForCommits(ctx context.Context) error { return s.etcd.LinearizableReadNotify(ctx) }
+func (s *Server) WaitForCommits(ctx context.Context) error {
+	startedAt := time.Now()
+	err := s.etcd.LinearizableReadNotify(ctx)
+	if err == nil {
+		s.currentAt.Store(&startedAt)
+	}
+	return err
+}
 
 // RequestLeadership asks the leader to transfer the leadership to this replica.
 func (s *Server) RequestLeadership(ctx context.Context) error {

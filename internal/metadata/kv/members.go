@@ -49,6 +49,7 @@ type memberSet struct {
 	connections []*grpc.ClientConn
 	preferred   atomic.Int32
 	meanLatency atomic.Int64 // of recent answers, in nanoseconds
+	majority    majorityState
 }
 
 func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*memberSet, error) {
@@ -67,7 +68,7 @@ func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config, opt
 			grpc.WithNoProxy(),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 				MinConnectTimeout: 5 * time.Second,
 			}),
 			grpc.WithStaticStreamWindowSize(streamWindowBytes),
@@ -130,6 +131,8 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
+	ctx, stopMonitoring := m.monitorCall(ctx)
+	defer stopMonitoring()
 	results := make(chan result, len(m.connections)) // each member has at most one attempt in flight
 	runAttempt := func(member int32) {
 		startedAt := time.Now()
@@ -157,9 +160,15 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 		select {
 		case <-hedgeTimer.C:
 		case <-ctx.Done():
-			return none, m.newUnavailableError(cmp.Or(lastErr, ctx.Err()))
+			if errors.Is(context.Cause(ctx), errMajorityLost) && lastErr != nil {
+				lastErr = fmt.Errorf("%w: %s", errMajorityLost, status.Convert(lastErr).Message())
+			}
+			return none, m.newUnavailableError(cmp.Or(lastErr, context.Cause(ctx)))
 		case answer := <-results:
 			if answer.err == nil {
+				if getStaleView(ctx) == nil {
+					m.majority.recordAnswer(ctx)
+				}
 				m.preferred.CompareAndSwap(first, answer.member)
 				m.meanLatency.Store(int64(meanLatency + (min(answer.latency, maxHedgeDelay)-meanLatency)/8))
 				return answer.response, nil
@@ -187,6 +196,9 @@ func (m *memberSet) waitUntilRetry(ctx context.Context, member int32) bool {
 }
 
 func (m *memberSet) Range(ctx context.Context, request *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
+	if getStaleView(ctx) != nil {
+		return m.readStaleRange(ctx, request)
+	}
 	return readHedged(ctx, m, func(ctx context.Context, member pb.KVClient) (*pb.RangeResponse, error) {
 		return member.Range(ctx, request)
 	})
@@ -195,12 +207,17 @@ func (m *memberSet) Range(ctx context.Context, request *pb.RangeRequest, _ ...gr
 // Txn hedges a read. It sends a write once, to the preferred member: see Shard.Update.
 func (m *memberSet) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
 	if isReadOnly(request.Success) && isReadOnly(request.Failure) {
+		if getStaleView(ctx) != nil {
+			return m.readStaleTransaction(ctx, request)
+		}
 		return readHedged(ctx, m, func(ctx context.Context, member pb.KVClient) (*pb.TxnResponse, error) {
 			return member.Txn(ctx, request)
 		})
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
+	ctx, stopMonitoring := m.monitorCall(ctx)
+	defer stopMonitoring()
 	member := m.preferred.Load()
 	response, err := pb.NewKVClient(m.connections[member]).Txn(ctx, request)
 	if err != nil && isTransient(err) {

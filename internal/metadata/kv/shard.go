@@ -123,6 +123,10 @@ func (s *Shard) Read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccp
 
 // ReadWithRevision also returns the shard's revision.
 func (s *Shard) ReadWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
+	if fallback := s.prepareFallback(ctx, operations); fallback != nil {
+		result, err := s.readWithFallback(ctx, operations, fallback)
+		return result.Entries, result.Revision, err
+	}
 	return s.readPages(ctx, operations, 0, KeysPerPage)
 }
 

@@ -1,6 +1,7 @@
 // Package kv is the client of the etcd shards: hedged reads, scans and compare-and-swap transactions.
 //
-// Every read is linearizable. Every call is bounded by its context and by a timeout of its own.
+// Every read is linearizable, unless its context is from WithStaleReads.
+// Every call is bounded by its context and by a timeout of its own.
 package kv
 
 import (

@@ -2,8 +2,10 @@ package registry
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/metadata/schema"
@@ -24,8 +26,12 @@ const (
 type NodeWatcher struct {
 	registry      *Registry
 	report        func(all []cluster.Node)
-	lock          *semaphore.Weighted // guards reportedToken and the calls of report
+	lock          *semaphore.Weighted // makes the calls of Refresh sequential, and guards reportedToken
 	reportedToken string
+
+	reportMutex     sync.Mutex // guards the following fields and the calls of report
+	hasReported     bool
+	retirementTimes []time.Time
 }
 
 // NewNodeWatcher returns a watcher that has not read the registry yet.
@@ -51,18 +57,63 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	if err != nil || token == w.reportedToken {
 		return 0
 	}
-	var limit RosterLimit
-	if _, err := w.registry.shard.ReadValue(ctx, schema.RosterLimitKey, &limit); err != nil {
-		return 0
-	}
-	w.registry.rosterLimit.Store(uint32(limit))
-	nodes, err := w.registry.ListNodes(ctx)
+	state, err := w.readState(ctx)
 	if err == nil {
+		w.reportMutex.Lock()
+		defer w.reportMutex.Unlock()
 		w.reportedToken = token
-		w.registry.SetFormatLevel(uint32(cluster.GetLowestFormatLevel(nodes)))
-		w.report(nodes)
+		w.reportState(state)
 	}
-	return len(nodes)
+	return len(state.nodes)
+}
+
+// LoadFirst reports the registrations that it reads with ctx, which may be stale, if there has been
+// no report yet. It calls prepare first, which may refuse them. The next Refresh reports again.
+func (w *NodeWatcher) LoadFirst(ctx context.Context, prepare func([]cluster.Node) bool) (isReported bool) {
+	state, err := w.readState(ctx)
+	w.reportMutex.Lock()
+	defer w.reportMutex.Unlock()
+	if isReported = err == nil && !w.hasReported && prepare(state.nodes); isReported {
+		w.reportState(state)
+	}
+	return isReported
+}
+
+// ListRetirementTimes returns when the storage nodes were retired, in the cluster's time. Only report may call it.
+func (w *NodeWatcher) ListRetirementTimes() []time.Time { return w.retirementTimes }
+
+type registryState struct {
+	limit           RosterLimit
+	nodes           []cluster.Node
+	retirementTimes []time.Time
+}
+
+func (w *NodeWatcher) readState(ctx context.Context) (state registryState, err error) {
+	if _, err := w.registry.shard.ReadValue(ctx, schema.RosterLimitKey, &state.limit); err != nil {
+		return state, err
+	} else if state.nodes, err = w.registry.ListNodes(ctx); err != nil {
+		return state, err
+	}
+	// These are read last, so they include every node that state.nodes lacks.
+	retired, err := w.registry.shard.Get(ctx, schema.RetiredNodePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return registryState{}, err
+	}
+	for _, entry := range retired.Kvs {
+		var node cluster.RetiredNode
+		if schema.DecodeValue(entry, &node) != nil {
+			node.RetiredAt = w.registry.store.Now().Unix()
+		}
+		state.retirementTimes = append(state.retirementTimes, time.Unix(node.RetiredAt, 0))
+	}
+	return state, nil
+}
+
+func (w *NodeWatcher) reportState(state registryState) {
+	w.hasReported, w.retirementTimes = true, state.retirementTimes
+	w.registry.rosterLimit.Store(uint32(state.limit))
+	w.registry.SetFormatLevel(uint32(cluster.GetLowestFormatLevel(state.nodes)))
+	w.report(state.nodes)
 }
 
 // GetFormatLevel returns the lowest level of the nodes that a NodeWatcher has last read, or 0.

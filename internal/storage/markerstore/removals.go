@@ -2,6 +2,7 @@ package markerstore
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ type recentRemovals struct {
 	logRequests       chan struct{}
 
 	roster              cluster.Roster
+	rosterIDs           []video.NodeID // the sorted keys of roster.Names
 	isRosterInitialized bool
 	mergeLastRequest    func(stored *cluster.Roster) cluster.Roster // nil before the first WriteRoster
 }
@@ -54,6 +56,7 @@ func (r *recentRemovals) updateRoster(merge func(stored *cluster.Roster) cluster
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.roster, r.mergeLastRequest = merge(&r.roster), merge
+	r.rosterIDs = slices.Sorted(maps.Keys(r.roster.Names))
 }
 
 // initializeRoster uses the first roster that a disk yields. The controller may be unreachable, or its catalog outdated.
@@ -66,13 +69,15 @@ func (r *recentRemovals) initializeRoster(stored cluster.Roster) {
 	if r.roster, r.isRosterInitialized = stored, true; r.mergeLastRequest != nil {
 		r.roster = r.mergeLastRequest(&stored)
 	}
+	r.rosterIDs = slices.Sorted(maps.Keys(r.roster.Names))
 }
 
 // ListRemovals implements control.ListRemovals.
 func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsRequest) (*control.RemovalList, error) {
+	list := &control.RemovalList{NewNodeCount: s.removals.countNewNodes(request.LastNodeID)}
 	s.removals.mutex.Lock()
 	defer s.removals.mutex.Unlock()
-	list := &control.RemovalList{CompleteAge: time.Since(s.removals.completeSince)}
+	list.CompleteAge = time.Since(s.removals.completeSince)
 	for _, entry := range slices.Backward(s.removals.entries) {
 		if time.Since(entry.receivedAt) > request.MaxAge {
 			break
@@ -89,10 +94,13 @@ func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsReq
 	} else if request.MaxAge > list.CompleteAge && len(s.removals.logRequests) == 0 {
 		s.removals.logRequests <- struct{}{}
 	}
-	for id := range s.removals.roster.Names {
-		if id > request.LastNodeID {
-			list.NewNodeCount++
-		}
-	}
 	return list, nil
+}
+
+// countNewNodes counts the nodes of the roster above lastID.
+func (r *recentRemovals) countNewNodes(lastID video.NodeID) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	knownCount, _ := slices.BinarySearch(r.rosterIDs, lastID+1)
+	return len(r.rosterIDs) - knownCount
 }

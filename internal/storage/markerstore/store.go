@@ -35,6 +35,8 @@ type Config struct {
 	GetDiskStates func() []api.DiskState
 	// GetIncarnation returns the catalog's incarnation, as far as the node knows it.
 	GetIncarnation func() uint64
+	// IsDrained, which may be nil, reports the node's mode when Run begins.
+	IsDrained func() bool
 	// ScheduleSync runs sync as an operation of the disk, or returns an error.
 	ScheduleSync func(ctx context.Context, diskIndex int, sync func()) error
 	Now          func() time.Time
@@ -48,6 +50,7 @@ type Store struct {
 	snapshotLock *semaphore.Weighted // guards snapshot
 	snapshot     *snapshot
 	removals     recentRemovals
+	writes       recentWrites
 	clusterTime  atomic.Int64              // of the controller's last poll, in Unix seconds
 	polledAt     atomic.Pointer[time.Time] // the monotonic time of that poll, or nil
 }
@@ -55,6 +58,7 @@ type Store struct {
 // New returns a Store that has not accessed its directories yet.
 func New(config Config) *Store {
 	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1), removals: recentRemovals{completeSince: time.Now(), logRequests: make(chan struct{}, 1)}}
+	store.writes.current, store.writes.completeSince, store.writes.currentSince = map[uint64]lastWrite{}, time.Now(), time.Now()
 	for _, directory := range config.Directories {
 		store.logs = append(store.logs, markerlog.New(directory))
 	}
@@ -101,6 +105,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 	if !request.IsRepeated {
 		s.removals.addMarkers(request.Markers)
 	}
+	s.writes.addRequest(request, *incarnation)
 	var appends errgroup.Group
 	for diskIndex, markers := range byDisk {
 		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })
@@ -126,13 +131,16 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 	for index := range markers {
 		markers[index].Key = key
 	}
-	if _, err := s.WriteMarkers(ctx, &control.WriteMarkersRequest{Markers: markers, Incarnation: &request.Fence.Incarnation}); err != nil {
+	if _, err := s.WriteMarkers(ctx, &control.WriteMarkersRequest{Markers: markers, Incarnation: &request.Fence.Incarnation, IsRepeated: true}); err != nil {
 		s.config.Logger.Warn("marker not written", "key", key.String(), "error", err)
 	}
 }
 
 // Run compacts the logs until ctx ends. It does not wait for a hung disk.
 func (s *Store) Run(ctx context.Context) {
+	if s.config.IsDrained != nil && s.config.IsDrained() {
+		s.RecordDrain()
+	}
 	go s.loadRemovals(ctx)
 	for diskIndex, log := range s.logs {
 		go func() {

@@ -1,4 +1,4 @@
-package takedown
+package markerquorum
 
 import (
 	"cmp"
@@ -30,7 +30,7 @@ func createNodes(count video.NodeID) (nodes []cluster.Node) {
 }
 
 func pollReachableNodes(t *testing.T, nodes []cluster.Node, isReachable func(video.NodeID) bool) (hasQuorum func(videoID string) bool) {
-	poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
+	poller := startPoller(t, &Removals{}, func(id video.NodeID) (*control.RemovalList, error) {
 		if !isReachable(id) {
 			return nil, errUnreachable
 		}
@@ -38,7 +38,7 @@ func pollReachableNodes(t *testing.T, nodes []cluster.Node, isReachable func(vid
 	})
 	poller.updateNodes(nodes, time.Time{})
 	poller.pollNodes(t.Context(), time.Now().Add(-time.Minute))
-	return func(videoID string) bool { return !poller.removals.getPollTime(markers.GetPartition(videoID)).IsZero() }
+	return func(videoID string) bool { return !poller.removals.GetPollTime(markers.GetPartition(videoID)).IsZero() }
 }
 
 func writeRemoval(t *testing.T, videoID string, nodes []cluster.Node, isReachable func(video.NodeID) bool) error {
@@ -131,7 +131,7 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 				registered = slices.DeleteFunc(registered, func(node cluster.Node) bool { return node.Mode == "rebuild" || node.Mode == "removed" })
 				for readCount := 0; readCount <= nodeCount; readCount += 5 {
 					isRead := func(id video.NodeID) bool { return slices.Contains(ids[:readCount], id) }
-					poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
+					poller := startPoller(t, &Removals{}, func(id video.NodeID) (*control.RemovalList, error) {
 						if !isRead(id) {
 							return nil, errUnreachable
 						}
@@ -139,7 +139,7 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 					})
 					poller.updateNodes(readerNodes, time.Time{})
 					poller.pollNodes(t.Context(), time.Now().Add(-time.Minute))
-					hasEvidence := !poller.removals.getPollTime(markers.GetPartition("film")).IsZero()
+					hasEvidence := !poller.removals.GetPollTime(markers.GetPartition("film")).IsZero()
 
 					mux := http.NewServeMux()
 					control.WriteMarkers.Handle(mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
@@ -207,10 +207,10 @@ func TestRemovedNodesBlockRemovalsOnlyWhileAGatewayMayCountThem(t *testing.T) {
 	})
 }
 
-func TestRangesGiveEvidenceOnlyWithinTheRegistryLease(t *testing.T) {
+func TestQuorumsGiveEvidenceOnlyWithinTheRegistryLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hasEvidence := func(outageDuration time.Duration, deadCount video.NodeID) bool {
-			poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
+			poller := startPoller(t, &Removals{}, func(id video.NodeID) (*control.RemovalList, error) {
 				if id <= deadCount {
 					return nil, errUnreachable
 				}
@@ -218,10 +218,43 @@ func TestRangesGiveEvidenceOnlyWithinTheRegistryLease(t *testing.T) {
 			})
 			poller.updateNodes(createNodes(100), time.Time{})
 			poller.pollNodes(t.Context(), time.Now().Add(-outageDuration))
-			return !poller.removals.getPollTime(0).IsZero()
+			return !poller.removals.GetPollTime(0).IsZero()
 		}
 		require.True(t, hasEvidence(markers.RegistryLease, 10))
 		require.False(t, hasEvidence(markers.RegistryLease+time.Second, 10))
-		require.True(t, hasEvidence(10*markers.RegistryLease, markers.MaxUnreadNodes))
+		require.False(t, hasEvidence(markers.RegistryLease+time.Second, 0))
 	})
+}
+
+// The gateway is cut off with the nodes above survivorCount, which a rebuild has declared lost and replaced.
+func TestRemovalAndEvidenceExcludeEachOtherAfterRunningNodesAreDeclaredLost(t *testing.T) {
+	const nodeCount, replacementCount = 16, 12
+	for survivorCount := range video.NodeID(7) {
+		synctest.Test(t, func(t *testing.T) {
+			cutOffAt, retired, nodes := time.Now(), cluster.RetiredNodes{}, createNodes(nodeCount+replacementCount)
+			for _, node := range nodes[survivorCount:nodeCount] {
+				retired[node.ID] = cluster.RetiredNode{RetiredAt: cutOffAt.Unix(), IsLost: true, MayAnswer: true, MayFormQuorum: survivorCount <= markers.MaxUnreadNodes}
+			}
+			mux := http.NewServeMux()
+			control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+				return &control.WriteMarkersResult{}, nil
+			})
+			writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, slices.Delete(nodes, int(survivorCount), nodeCount))
+			writer.ListRetiredNodes = func(context.Context) (cluster.RetiredNodes, error) { return retired, nil }
+			for _, age := range []time.Duration{time.Minute, markers.RegistryLease, markers.RetirementDelay, 10 * markers.RetirementDelay} {
+				time.Sleep(age - time.Since(cutOffAt))
+				poller := newMarkerPoller(removalNodes{listRemovals: func(id video.NodeID) (*control.RemovalList, error) {
+					if id <= survivorCount {
+						return nil, errUnreachable
+					}
+					return &control.RemovalList{CompleteAge: 2 * age}, nil
+				}}, &Removals{})
+				poller.updateNodes(createNodes(nodeCount), cutOffAt)
+				poller.pollNodes(t.Context(), cutOffAt)
+				hasEvidence := !poller.removals.GetPollTime(markers.GetPartition("film")).IsZero()
+				err := writer.Write(t.Context(), catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}})
+				require.Equal(t, hasEvidence, err != nil, "survivorCount=%d age=%s: %v", survivorCount, age, err)
+			}
+		})
+	}
 }

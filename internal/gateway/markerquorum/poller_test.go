@@ -1,11 +1,10 @@
-package takedown
+package markerquorum
 
 import (
 	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,32 +12,35 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
-	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
+type removalNodes struct {
+	Nodes
+	listRemovals func(video.NodeID) (*control.RemovalList, error)
+}
+
+func (n removalNodes) ListRemovals(_ context.Context, node *cluster.Node, _ *control.ListRemovalsRequest) (*control.RemovalList, error) {
+	return n.listRemovals(node.ID)
+}
+
 // startPoller returns a poller of the storage nodes 1 to 20.
-func startPoller(t *testing.T, removals *markedRemovals, listRemovals func(video.NodeID) (*control.RemovalList, error)) *markerPoller {
-	mux := http.NewServeMux()
-	control.ListRemovals.Handle(mux, func(ctx context.Context, _ *control.ListRemovalsRequest) (*control.RemovalList, error) {
-		return listRemovals(control.GetExpectedNodeID(ctx))
-	})
-	poller := newMarkerPoller(&http.Client{Transport: handlerTransport{mux}}, removals)
+func startPoller(t *testing.T, removals *Removals, listRemovals func(video.NodeID) (*control.RemovalList, error)) *markerPoller {
+	poller := newMarkerPoller(removalNodes{listRemovals: listRemovals}, removals)
 	for id := range video.NodeID(20) {
 		poller.updateNodes([]cluster.Node{{ID: id + 1, Role: cluster.RoleStorage, Mode: cluster.ModeActive, Address: "storage"}}, time.Time{})
 	}
 	return poller
 }
 
-// pollNodes is one round of PollMarkers for all partitions.
+// pollNodes is one round of Removals.Poll for all partitions.
 func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time) {
 	isNeeded := map[int]bool{}
 	for partition := range markers.PartitionCount {
 		isNeeded[partition] = true
 	}
-	p.selectNodes(catalogPolledAt, isNeeded)
+	p.selectNodes(isNeeded)
 	for range p.startCalls(ctx, catalogPolledAt, len(p.nodes)) {
 		p.recordAnswer(<-p.answers)
 	}
@@ -70,7 +72,7 @@ func TestMarkerQuorumIntersectsEveryWrite(t *testing.T) {
 		"5 nodes have joined":      {affectedCount: 5, list: &control.RemovalList{CompleteAge: time.Hour, NewNodeCount: 5}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
+			poller := startPoller(t, &Removals{}, func(id video.NodeID) (*control.RemovalList, error) {
 				if id <= example.affectedCount {
 					return example.list, example.err
 				}
@@ -84,31 +86,8 @@ func TestMarkerQuorumIntersectsEveryWrite(t *testing.T) {
 			poller.updateNodes(nil, catalogPolledAt) // A lost catalog lists no nodes.
 			poller.pollNodes(t.Context(), catalogPolledAt)
 			for partition := range markers.PartitionCount {
-				require.Equal(t, example.hasQuorum, !poller.removals.getPollTime(partition).IsZero())
+				require.Equal(t, example.hasQuorum, !poller.removals.GetPollTime(partition).IsZero())
 			}
 		})
 	}
-}
-
-func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
-	store, ctx := catalogtest.Start(t, 1), t.Context()
-	purged, kept := video.Reference{ID: "film", Version: video.NewVersion()}, video.Reference{ID: "film", Version: video.NewVersion()}
-	monitor := NewMonitor(store, slices.Values([]video.Reference{purged, kept}), func(video.Reference) {})
-	monitor.shards[0].completeAt.Store(new(time.Now().Add(-time.Minute)))
-	require.NoError(t, store.BeginIncarnation(ctx))
-	monitor.pollShard(ctx, 0, 0)
-	require.ErrorIs(t, monitor.CheckEvidence(ctx, kept, 8), kv.ErrUnavailable)
-
-	poller := startPoller(t, &monitor.marked, func(id video.NodeID) (*control.RemovalList, error) {
-		list := &control.RemovalList{CompleteAge: time.Hour}
-		if id == 20 {
-			list.Removals = []control.Removal{{Reference: purged}, {Reference: video.Reference{ID: "film"}, DeletionOrder: 7}}
-		}
-		return list, nil
-	})
-	poller.pollNodes(ctx, monitor.getOldestCatalogPoll())
-	require.NoError(t, monitor.CheckEvidence(ctx, kept, 8))
-	require.ErrorContains(t, monitor.CheckEvidence(ctx, kept, 7), "reports the removal")
-	require.ErrorContains(t, monitor.CheckEvidence(ctx, purged, 8), "reports the removal")
-	require.ErrorIs(t, monitor.CheckEvidence(ctx, purged, 8), kv.ErrNotFound)
 }

@@ -1,11 +1,8 @@
-package takedown
+package markerquorum
 
 import (
 	"context"
-	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -17,7 +14,7 @@ import (
 const (
 	// nodePollInterval leaves an answer 2.5 s within the 4.5 s of an authorization.
 	nodePollInterval = 2 * time.Second
-	// markerCallTimeout equals that of a handshake. A call that is canceled closes its connection, so a shorter one would multiply the handshakes under overload.
+	// markerCallTimeout equals that of a handshake with a node of v0.7.0, whose connection a canceled call closes.
 	markerCallTimeout = 5 * time.Second
 	// maxUnlistedAge is the time for which a complete catalog must lack a node before the poller drops it.
 	maxUnlistedAge = 3 * time.Second
@@ -25,56 +22,19 @@ const (
 	maxMarkerWriteTime = 10 * time.Second
 )
 
-// clusterQuorum is the index of the quorum that serves every partition.
-const clusterQuorum = markers.PartitionCount
-
-// markedRemovals holds the removals that storage nodes have reported. It is safe for concurrent use, with one writer.
-type markedRemovals struct {
-	references     sync.Map // as keys
-	deletionOrders sync.Map // the highest of each video ID
-	// polledAt is a time since which a quorum has answered: for each partition of the video IDs, and last for the cluster.
-	polledAt [markers.PartitionCount + 1]atomic.Pointer[time.Time]
-}
-
-func (r *markedRemovals) getPollTime(partition int) (latest time.Time) {
-	for _, quorum := range [...]int{partition, clusterQuorum} {
-		if polledAt := r.polledAt[quorum].Load(); polledAt != nil {
-			latest = selectLatest(latest, *polledAt)
-		}
-	}
-	return latest
-}
-
-func (r *markedRemovals) addRemoval(removal control.Removal) {
-	r.references.Store(removal.Reference, nil)
-	if removal.DeletionOrder > 0 && !r.isDeleted(removal.Reference.ID, removal.DeletionOrder) {
-		r.deletionOrders.Store(removal.Reference.ID, removal.DeletionOrder)
-	}
-}
-
-func (r *markedRemovals) isDeleted(videoID string, commitOrder uint64) bool {
-	deletionOrder, found := r.deletionOrders.Load(videoID)
-	return found && commitOrder <= deletionOrder.(uint64)
-}
-
-func (r *markedRemovals) containsVersion(reference video.Reference, commitOrder uint64) bool {
-	_, found := r.references.Load(reference)
-	return found || r.isDeleted(reference.ID, commitOrder)
-}
-
-// markerPoller reads removals from the storage nodes. Two quorums include a holder of each acknowledged removal:
-// all but markers.MaxUnreadNodes nodes of the cluster, and markers.MinReadNodes nodes of its partition's range, for markers.RegistryLease.
+// markerPoller reads removals from the storage nodes. Two quorums include a holder of each acknowledged removal, for markers.RegistryLease:
+// all but markers.MaxUnreadNodes nodes of the cluster, and markers.MinReadNodes nodes of its partition's range.
 // It has at most one call to each node, and one goroutine uses it.
 type markerPoller struct {
-	client   *http.Client
-	removals *markedRemovals
+	client   Nodes
+	removals *Removals
 	nodes    map[video.NodeID]*polledNode
 	minOrder uint64 // of the removals that the last poll of the catalog may have missed
 
 	answers chan nodeAnswer
 }
 
-func newMarkerPoller(client *http.Client, removals *markedRemovals) *markerPoller {
+func newMarkerPoller(client Nodes, removals *Removals) *markerPoller {
 	return &markerPoller{client: client, removals: removals, nodes: map[video.NodeID]*polledNode{}, answers: make(chan nodeAnswer)}
 }
 
@@ -127,7 +87,7 @@ func (p *markerPoller) clearRemovals() {
 }
 
 // selectNodes computes the ranges, and marks the nodes whose answers the partitions of isNeeded depend on.
-func (p *markerPoller) selectNodes(catalogPolledAt time.Time, isNeeded map[int]bool) {
+func (p *markerPoller) selectNodes(isNeeded map[int]bool) {
 	var members []cluster.Node
 	for _, node := range p.nodes {
 		if node.partitions, node.isNeeded = node.partitions[:0], false; !markers.IsRemoved(&node.Node) {
@@ -137,22 +97,15 @@ func (p *markerPoller) selectNodes(catalogPolledAt time.Time, isNeeded map[int]b
 	if len(isNeeded) == 0 {
 		return
 	}
-	// After the lease, any node may have left a range.
-	needsCluster := time.Since(catalogPolledAt) > markers.RegistryLease
-	if !needsCluster {
-		ring := markers.NewRemovalRing(members)
-		for partition := range markers.PartitionCount {
-			activeCount := 0
-			for _, id := range ring.ListRange(partition, 0) {
-				node := p.nodes[id]
-				node.partitions, node.isNeeded = append(node.partitions, partition), node.isNeeded || isNeeded[partition]
-				if !node.IsLeaving() {
-					activeCount++
-				}
-			}
-			// Otherwise the range has its quorum whenever the cluster does.
-			needsCluster = needsCluster || isNeeded[partition] && activeCount < markers.MinReadNodes+markers.MaxUnreadNodes
+	ring, needsCluster := markers.NewRemovalRing(members), false
+	var rangeNodes []*cluster.Node
+	for partition := range markers.PartitionCount {
+		rangeNodes = rangeNodes[:0]
+		for _, id := range ring.ListRange(partition, 0) {
+			node := p.nodes[id]
+			node.partitions, node.isNeeded, rangeNodes = append(node.partitions, partition), node.isNeeded || isNeeded[partition], append(rangeNodes, &node.Node)
 		}
+		needsCluster = needsCluster || isNeeded[partition] && !canRangeReplaceCluster(rangeNodes)
 	}
 	for _, node := range p.nodes {
 		node.isNeeded = node.isNeeded || needsCluster
@@ -172,12 +125,12 @@ func (p *markerPoller) startCalls(ctx context.Context, catalogPolledAt time.Time
 	due = due[:min(len(due), maxCount)]
 	for _, node := range due {
 		node.hasOpenCall, node.calledAt = true, time.Now()
-		id, address := node.ID, node.Address
+		target := node.Node
 		request := &control.ListRemovalsRequest{MaxAge: time.Since(selectLatest(catalogPolledAt, node.readAt)) + markerCallTimeout, LastNodeID: lastNodeID, MinOrder: p.minOrder}
 		go func() {
 			callContext, cancel := context.WithTimeout(ctx, markerCallTimeout)
 			defer cancel()
-			list, _ := control.ListRemovals.CallNode(callContext, p.client, id, address, request) // A later call repeats what fails.
+			list, _ := p.client.ListRemovals(callContext, &target, request) // A later call repeats what fails.
 			select {
 			case p.answers <- nodeAnswer{node, list, time.Now()}:
 			case <-ctx.Done():
@@ -202,6 +155,9 @@ func (p *markerPoller) recordAnswer(answer nodeAnswer) {
 
 // updatePollTimes sets the time of each quorum to that of the oldest answer among the newest that suffice.
 func (p *markerPoller) updatePollTimes(catalogPolledAt time.Time) {
+	if time.Since(catalogPolledAt) > markers.RegistryLease { // Any node may have been removed or declared lost.
+		return
+	}
 	var members []*polledNode
 	for _, node := range p.nodes {
 		if !markers.IsRemoved(&node.Node) {
@@ -212,7 +168,7 @@ func (p *markerPoller) updatePollTimes(catalogPolledAt time.Time) {
 	var previousTimes [len(p.removals.polledAt)]time.Time
 	var readCounts [len(previousTimes)]int
 	for quorum := range previousTimes {
-		previousTimes[quorum] = p.removals.getPollTime(quorum)
+		previousTimes[quorum] = p.removals.GetPollTime(quorum)
 	}
 	newNodeCount := 0
 	countNode := func(node *polledNode, quorum, requiredCount int) {

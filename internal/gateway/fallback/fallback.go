@@ -1,0 +1,166 @@
+// Package fallback reads one video's keys while their shard has no majority. A single member, or this
+// gateway's last read, supplies them, and the markers prove them current (journal/starts-without-majority.md).
+package fallback
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+)
+
+const (
+	// A member gets memberTimeout, or cachedMemberTimeout if the cache has the read too.
+	memberTimeout, cachedMemberTimeout = 700 * time.Millisecond, 200 * time.Millisecond
+	// readOverheadBytes approximates the memory of a cached read apart from its keys and values, and entryOverheadBytes that of an entry.
+	readOverheadBytes, entryOverheadBytes = 400, 160
+)
+
+var errPendingWrite = errors.New("a write of the video is pending")
+
+// Markers is the part of markerquorum.Prover that a Reader needs.
+type Markers interface {
+	CanProve() bool
+	CheckUnchanged(ctx context.Context, videoID string, position kv.Position, isAbsent bool) error
+}
+
+// Config holds the dependencies of a Reader.
+type Config struct {
+	Markers Markers
+	// GetIncarnation returns that of the catalog when it was last found complete.
+	GetIncarnation func() uint64
+	// CacheBytes bounds the reads that are kept for an outage of all members.
+	CacheBytes int64
+	Metrics    prometheus.Registerer
+}
+
+// Reader implements kv.Fallback for the reads that show a client one video. It is safe for concurrent use.
+type Reader struct {
+	config    Config
+	lastReads *otter.Cache[string, positionedRead]
+	counts    *prometheus.CounterVec
+}
+
+type positionedRead struct {
+	kv.ReadResult
+	position kv.Position
+}
+
+// NewReader returns a Reader with an empty cache.
+func NewReader(config Config) *Reader {
+	return &Reader{
+		config:    config,
+		lastReads: otter.Must(&otter.Options[string, positionedRead]{MaximumWeight: uint64(max(1, config.CacheBytes)), Weigher: estimateBytes}),
+		counts: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "fallback_reads_total", Help: "Reads of a video while its shard did not answer, by result: member, cache or failed.",
+		}, []string{"result"}),
+	}
+}
+
+func estimateBytes(key string, read positionedRead) uint32 {
+	byteCount := readOverheadBytes + len(key)
+	for _, entries := range read.Entries {
+		for _, entry := range entries {
+			byteCount += entryOverheadBytes + len(entry.Key) + len(entry.Value)
+		}
+	}
+	return uint32(byteCount)
+}
+
+// PrepareRead implements kv.Fallback. It recognizes a client's read of a video by the range of its pending writes.
+func (r *Reader) PrepareRead(shard *kv.Shard, operations []clientv3.Op) kv.FallbackRead {
+	read := &videoRead{reader: r, shard: shard, operations: operations}
+	for index, operation := range operations {
+		if rest, isPending := bytes.CutPrefix(operation.KeyBytes(), []byte(schema.PendingPrefix)); isPending {
+			id, isOfVideo := strings.CutSuffix(string(rest), "!")
+			if !isOfVideo || read.videoID != "" {
+				return nil
+			}
+			read.videoID, read.pendingIndex = id, index
+		}
+	}
+	if read.videoID == "" || len(operations) == 1 || !r.config.Markers.CanProve() {
+		return nil
+	}
+	read.position = kv.Position{Incarnation: r.config.GetIncarnation(), CurrentAt: time.Now()}
+	return read
+}
+
+type videoRead struct {
+	reader       *Reader
+	shard        *kv.Shard
+	operations   []clientv3.Op
+	videoID      string
+	pendingIndex int
+	position     kv.Position // of an answer of the majority, without its revision
+}
+
+func (v *videoRead) formatCacheKey() string {
+	var key strings.Builder
+	for _, operation := range v.operations {
+		fmt.Fprintf(&key, "%s\x00%s\x00%t\x00", operation.KeyBytes(), operation.RangeBytes(), operation.IsKeysOnly())
+	}
+	return key.String()
+}
+
+func (v *videoRead) RecordResult(result kv.ReadResult) {
+	position := v.position
+	position.Revision = result.Revision
+	v.reader.lastReads.Set(v.formatCacheKey(), positionedRead{result, position})
+}
+
+func (v *videoRead) Read(ctx context.Context) (kv.ReadResult, error) {
+	read, source, err := v.readAnySource(ctx)
+	if err == nil && len(read.Entries[v.pendingIndex]) > 0 {
+		err = errPendingWrite
+	} else if err == nil {
+		err = v.reader.config.Markers.CheckUnchanged(ctx, v.videoID, read.position, v.isAbsent(read))
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			v.reader.counts.WithLabelValues("failed").Inc()
+		}
+		return kv.ReadResult{}, fmt.Errorf("video %q cannot be read without a majority: %w", v.videoID, err)
+	}
+	v.reader.counts.WithLabelValues(source).Inc()
+	return read.ReadResult, nil
+}
+
+// readAnySource prefers a member, which knows of more moves and read replicas, unless it lags behind the cache.
+func (v *videoRead) readAnySource(ctx context.Context) (read positionedRead, source string, err error) {
+	cached, isCached := v.reader.lastReads.GetIfPresent(v.formatCacheKey())
+	timeout := memberTimeout
+	if isCached {
+		timeout = cachedMemberTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, view := kv.WithStaleReads(ctx)
+	read.Entries, read.Revision, err = v.shard.ReadWithRevision(ctx, v.operations...)
+	read.position = view.GetPosition()
+	switch {
+	case isCached && (err != nil || read.position.Incarnation == cached.position.Incarnation && read.Revision < cached.Revision):
+		return cached, "cache", nil
+	case err != nil:
+		return read, "", errors.New("no member answers, and this gateway has not read the video recently")
+	}
+	return read, "member", nil
+}
+
+func (v *videoRead) isAbsent(read positionedRead) bool {
+	index := slices.IndexFunc(v.operations, func(operation clientv3.Op) bool {
+		return string(operation.KeyBytes()) == schema.CurrentPrefix+v.videoID
+	})
+	return index >= 0 && len(read.Entries[index]) == 0
+}

@@ -1,0 +1,141 @@
+package markerquorum
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// writeNodes answers with the result of getLastWrite, or fails for nil.
+type writeNodes struct {
+	Nodes
+	getLastWrite func(video.NodeID) *control.LastWrite
+}
+
+func (n writeNodes) GetLastWrite(_ context.Context, node *cluster.Node, _ *control.LastWriteRequest) (*control.LastWrite, error) {
+	if write := n.getLastWrite(node.ID); write != nil {
+		return write, nil
+	}
+	return nil, errUnreachable
+}
+
+func newProver(nodes []cluster.Node, getLastWrite func(video.NodeID) *control.LastWrite, retirementTimes ...time.Time) *Prover {
+	for index := range nodes {
+		nodes[index].FormatLevel = cluster.FormatLevel
+	}
+	prover := &Prover{Nodes: writeNodes{getLastWrite: getLastWrite}, Now: time.Now}
+	prover.SetNodes(nodes, retirementTimes)
+	return prover
+}
+
+// The prover reaches every node except the holders, which is the worst that a partition can do.
+func TestNoVisibleWriteEscapesAProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random, provenCount, visibleCount := rand.New(rand.NewPCG(1, 0)), 0, 0
+		for index := range 300 {
+			nodes, isFirstUpload := createNodes([]video.NodeID{12, 32, 33, 45, 60, 150}[index%6]), random.IntN(4) == 0
+			id, reachedShare, drainedShare := fmt.Sprint("film-", index), random.Float64(), max(0, random.Float64()-0.5)
+			isReached := map[video.NodeID]bool{}
+			for index := range nodes {
+				if isReached[nodes[index].ID] = random.Float64() < reachedShare; random.Float64() < drainedShare {
+					nodes[index].Mode = cluster.ModeDrained
+				}
+			}
+			var holders sync.Map
+			mux := http.NewServeMux()
+			control.WriteMarkers.Handle(mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+				if !isReached[control.GetExpectedNodeID(ctx)] {
+					return nil, errUnreachable
+				}
+				holders.Store(control.GetExpectedNodeID(ctx), *request.Revision)
+				return &control.WriteMarkersResult{}, nil
+			})
+			batch := catalog.MarkerBatch{VideoID: id, Markers: []video.Marker{{VideoID: id}}, Revision: 10, OmitsWitnesses: isFirstUpload}
+			for _, nodeIndex := range random.Perm(len(nodes))[:video.TotalFragments] {
+				batch.Homes = append(batch.Homes, video.Copy{Node: nodes[nodeIndex].ID})
+			}
+			writeErr := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes).Write(t.Context(), batch)
+			synctest.Wait()
+			// The prover's registry shows no drain, as after an undrain.
+			prover := newProver(createNodes(video.NodeID(len(nodes))), func(id video.NodeID) *control.LastWrite {
+				if _, isHolder := holders.Load(id); isHolder {
+					return nil
+				}
+				return &control.LastWrite{CompleteAge: time.Hour, WasDrained: nodes[id-1].Mode == cluster.ModeDrained}
+			})
+			if err := prover.CheckUnchanged(t.Context(), id, kv.Position{Revision: 9, CurrentAt: time.Now()}, isFirstUpload); writeErr == nil {
+				visibleCount++
+				require.Error(t, err, "case %d", index)
+			} else if err == nil {
+				provenCount++
+			}
+		}
+		require.Greater(t, min(provenCount, visibleCount), 20)
+	})
+}
+
+func TestProofNeedsAQuorumThatRemembersTheTimeSinceTheRead(t *testing.T) {
+	unchanged := control.LastWrite{Commit: control.Commit{Incarnation: 5, Revision: 10}, CompleteAge: 48 * time.Hour}
+	for name, example := range map[string]struct {
+		nodeCount, affectedCount video.NodeID
+		affected                 *control.LastWrite
+		age, retirementAge       time.Duration
+		isAbsent                 bool
+		expectedError            string
+	}{
+		"4 nodes are down":             {nodeCount: 20, affectedCount: 4},
+		"5 nodes are down":             {nodeCount: 20, affectedCount: 5, expectedError: "no quorum"},
+		"100 of 1,800 nodes are down":  {nodeCount: 1800, affectedCount: 100},
+		"5 nodes have restarted":       {nodeCount: 20, affectedCount: 5, age: time.Minute, affected: &control.LastWrite{CompleteAge: time.Second}, expectedError: "no quorum"},
+		"5 nodes have joined":          {nodeCount: 20, affectedCount: 20, affected: &control.LastWrite{CompleteAge: time.Hour, NewNodeCount: 5}, expectedError: "no quorum"},
+		"a later write":                {nodeCount: 20, affectedCount: 5, affected: &control.LastWrite{Commit: control.Commit{Incarnation: 5, Revision: 11}}, expectedError: "later write"},
+		"a later incarnation":          {nodeCount: 20, affectedCount: 5, affected: &control.LastWrite{Commit: control.Commit{Incarnation: 6}}, expectedError: "later write"},
+		"an earlier incarnation":       {nodeCount: 20, affectedCount: 20, affected: &control.LastWrite{Commit: control.Commit{Incarnation: 4, Revision: 99}, CompleteAge: time.Hour}},
+		"a retirement since the read":  {nodeCount: 20, affectedCount: 4, age: time.Hour, retirementAge: time.Minute, expectedError: "no quorum"},
+		"a retirement before the read": {nodeCount: 20, affectedCount: 4, age: time.Minute, retirementAge: time.Hour},
+		"the lease has ended":          {nodeCount: 20, age: markers.RegistryLease + time.Second, expectedError: "expected at most 24h"},
+		"absent in a small cluster":    {nodeCount: 52, affectedCount: 4, isAbsent: true},
+		"absent beside 5 dead nodes":   {nodeCount: 52, affectedCount: 5, isAbsent: true, expectedError: "no quorum"},
+		"absent in a large cluster":    {nodeCount: 53, isAbsent: true, expectedError: "first upload"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				prover := newProver(createNodes(example.nodeCount), func(id video.NodeID) *control.LastWrite {
+					if id <= example.affectedCount {
+						return example.affected
+					}
+					time.Sleep(time.Millisecond)
+					return &unchanged
+				}, time.Now().Add(-cmp.Or(example.retirementAge, 1000*time.Hour)))
+				err := prover.CheckUnchanged(t.Context(), "film", kv.Position{Incarnation: 5, Revision: 10, CurrentAt: time.Now().Add(-example.age)}, example.isAbsent)
+				if time.Sleep(proofTimeout); example.expectedError == "" {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, example.expectedError)
+				}
+			})
+		})
+	}
+}
+
+func TestNoProofBesideANodeOfThePreviousRelease(t *testing.T) {
+	prover, nodes := &Prover{}, createNodes(20)
+	newProver(nodes, nil)
+	prover.SetNodes(append(nodes, cluster.Node{Role: cluster.RoleGateway, FormatLevel: 4}), nil)
+	require.ErrorContains(t, prover.CheckUnchanged(t.Context(), "film", kv.Position{CurrentAt: time.Now()}, false), "upgraded")
+}

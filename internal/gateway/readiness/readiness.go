@@ -1,0 +1,175 @@
+// Package readiness takes a gateway out of its load balancer while other gateways serve better (journal/readiness.md).
+//
+// A gateway leaves only in favour of a ready one that lacks its fault and has no other, so a fault that all
+// share removes none. The exception is a gateway that reaches nothing at all: it cannot compare, and cannot serve.
+package readiness
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// A probe pings as many storage nodes as a video has, and needs as many answers as a read.
+	probedNodeCount = video.TotalFragments
+	// probeInterval follows a probe. With maxOwnDelay, which includes the wait for a processor, it finds a fault within a second.
+	probeInterval = 400 * time.Millisecond
+	// The gap between the two delays keeps gateways of about equal speed from displacing each other.
+	maxOwnDelay, maxPeerDelay = 300 * time.Millisecond, 100 * time.Millisecond
+	// The ages differ by more than the polls' interval, so no gateway looks better for noticing an outage later.
+	maxOwnPollAge, maxPeerPollAge = 2500 * time.Millisecond, 1400 * time.Millisecond
+	// comparisonInterval separates the comparisons of a ready gateway whose condition is unchanged.
+	comparisonInterval = 1500 * time.Millisecond
+	// minFaultDuration ignores a single pause. A fault ends after recoveryDuration without a failed probe.
+	minFaultDuration, recoveryDuration = time.Second, 2 * time.Second
+)
+
+// Fault is why a gateway is unready, or empty.
+type Fault string
+
+// The faults.
+const (
+	FaultStorage  Fault = "storage"  // It is slow, or reaches too few storage nodes.
+	FaultMetadata Fault = "metadata" // It reaches no majority of a shard.
+	FaultIsolated Fault = "isolated" // It reaches neither a storage node nor another gateway.
+)
+
+// Config holds the dependencies of a Monitor.
+type Config struct {
+	Name      string // of this gateway
+	ListNodes func() []cluster.Node
+	// PingStorage calls a storage node on the connection of reads.
+	PingStorage func(context.Context, video.NodeID) error
+	// HasMetadata reports whether every shard has answered a poll, which is sent each second, within maxAge.
+	HasMetadata func(maxAge time.Duration) bool
+	// ProbePeer calls Monitor.ServeProbe of another gateway.
+	ProbePeer func(ctx context.Context, address string, request *ProbeRequest) (*Condition, error)
+	// IsHostReachable reports whether the kernel at address accepts or refuses a connection, as it does for a paused or dead process.
+	IsHostReachable func(ctx context.Context, address string) bool
+	// OnChange is called with each new result.
+	OnChange func(Fault)
+}
+
+// ProbeRequest names the storage nodes that the caller has probed, so that a dead node counts for both.
+type ProbeRequest struct{ NodeIDs []video.NodeID }
+
+// Condition is the result of one probe.
+type Condition struct{ IsReady, HasStorage, HasMetadata bool }
+
+// isBetterThan is a strict partial order, so the best gateway has no better one.
+func (c Condition) isBetterThan(other Condition) bool {
+	return c.IsReady && (c.HasStorage || !other.HasStorage) && (c.HasMetadata || !other.HasMetadata) && (c.HasStorage != other.HasStorage || c.HasMetadata != other.HasMetadata)
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	Config
+	isReady atomic.Bool
+}
+
+// ServeProbe answers another gateway that has a fault.
+func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condition, error) {
+	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxPeerDelay))
+	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage, HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil
+}
+
+// Run begins when the gateway is ready, and lasts until ctx ends. A gateway without a fault calls no other.
+func (m *Monitor) Run(ctx context.Context) {
+	m.isReady.Store(true)
+	defer m.isReady.Store(false)
+	var state faultState
+	for dueAt := time.Now().Add(probeInterval); wait.Sleep(ctx, time.Until(dueAt)); dueAt = time.Now().Add(probeInterval) {
+		storage := drawNodes(m.ListNodes(), probedNodeCount, func(node *cluster.Node) bool { return node.Role == cluster.RoleStorage && !node.IsLeaving() })
+		own := Condition{HasStorage: m.pingNodes(ctx, listIDs(storage), dueAt.Add(maxOwnDelay)), HasMetadata: m.HasMetadata(maxOwnPollAge)}
+		previous, hasFault := state.fault, !own.HasStorage || !own.HasMetadata
+		if state.recordProbe(hasFault); hasFault && state.needsComparison(own) {
+			comparison := make(chan Fault, 1)
+			state.comparison, state.comparedCondition, state.comparedAt = comparison, own, time.Now()
+			go func() { comparison <- m.compareWithPeers(ctx, own, storage) }()
+		}
+		if state.fault != previous && ctx.Err() == nil {
+			m.isReady.Store(state.fault == "")
+			m.OnChange(state.fault)
+		}
+	}
+}
+
+// faultState combines a gateway's own probes with the comparisons that they cause.
+type faultState struct {
+	fault                       Fault
+	firstFailedAt, lastFailedAt time.Time
+	comparison                  <-chan Fault // nil unless one is in progress
+	comparedCondition           Condition
+	comparedAt                  time.Time
+	verdict                     Fault // of the last comparison since firstFailedAt
+}
+
+func (s *faultState) needsComparison(own Condition) bool {
+	return s.comparison == nil && (s.verdict != "" || own != s.comparedCondition || time.Since(s.comparedAt) >= comparisonInterval)
+}
+
+func (s *faultState) recordProbe(hasFailed bool) {
+	select {
+	case s.verdict = <-s.comparison:
+		s.comparison = nil
+	default:
+	}
+	switch now := time.Now(); {
+	case hasFailed:
+		if s.lastFailedAt = now; s.firstFailedAt.IsZero() {
+			s.firstFailedAt = now
+		} else if now.Sub(s.firstFailedAt) >= minFaultDuration {
+			s.fault = s.verdict
+		}
+	case now.Sub(s.lastFailedAt) >= recoveryDuration:
+		*s = faultState{}
+	}
+}
+
+// pingNodes reports whether the share of ids that a read needs has answered by deadline.
+func (m *Monitor) pingNodes(ctx context.Context, ids []video.NodeID, deadline time.Time) bool {
+	results := make(chan bool, len(ids))
+	for _, id := range ids {
+		go func() {
+			ctx, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			results <- m.PingStorage(ctx, id) == nil
+		}()
+	}
+	missingCount := len(ids) * video.DataFragments / video.TotalFragments
+	for index := 0; index < len(ids) && missingCount > 0; index++ {
+		if <-results {
+			missingCount--
+		}
+	}
+	return missingCount == 0 && !time.Now().After(deadline)
+}
+
+// drawNodes returns up to count of the selected nodes.
+func drawNodes(nodes []cluster.Node, count int, isSelected func(*cluster.Node) bool) (drawn []*cluster.Node) {
+	for index := range nodes {
+		if isSelected(&nodes[index]) {
+			drawn = append(drawn, &nodes[index])
+		}
+	}
+	count = min(count, len(drawn))
+	for index := range count {
+		other := index + rand.IntN(len(drawn)-index)
+		drawn[index], drawn[other] = drawn[other], drawn[index]
+	}
+	return slices.Clip(drawn[:count])
+}
+
+func listIDs(nodes []*cluster.Node) (ids []video.NodeID) {
+	for _, node := range nodes {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}

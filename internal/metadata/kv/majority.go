@@ -1,0 +1,131 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// A shard is suspected once a call has waited for suspicionDelay while no other was answered.
+	suspicionDelay = 200 * time.Millisecond
+	// probeTimeout is the time after which a member that answers no serializable read counts as down. Such a read needs neither a leader nor a disk.
+	probeTimeout       = 1500 * time.Millisecond
+	lossCheckInterval  = 50 * time.Millisecond
+	minProbeInterval   = 250 * time.Millisecond
+	maxReconnectDelay  = 500 * time.Millisecond
+	earlyFailureWindow = maxReconnectDelay + 200*time.Millisecond
+)
+
+var errMajorityLost = errors.New("the majority is down or cut off")
+
+// majorityState tells an election or a slow disk, for which a call waits, from the loss of a shard's majority.
+type majorityState struct {
+	isMonitored atomic.Bool
+	answeredAt  atomic.Pointer[time.Time] // of the last call that needed a majority; nil before the first
+
+	mutex       sync.Mutex
+	suspectedAt time.Time // the first suspicion since answeredAt
+	probedAt    time.Time // the start of the last probe
+	isProbing   bool
+	failedAt    time.Time // the start of the last probe that has ended, if only a minority answered it
+}
+
+func (s *majorityState) recordAnswer(ctx context.Context) {
+	s.answeredAt.Store(new(time.Now()))
+	if failure, _ := ctx.Value(earlyFailureKey{}).(*earlyFailure); failure != nil {
+		failure.hasAnswer.Store(true)
+	}
+}
+
+func (s *majorityState) hasAnswerSince(since time.Time) bool {
+	answeredAt := s.answeredAt.Load()
+	return answeredAt != nil && answeredAt.After(since)
+}
+
+type earlyFailureKey struct{}
+
+type earlyFailure struct {
+	notBefore time.Time
+	hasAnswer atomic.Bool
+}
+
+// WithEarlyFailure returns a context for one request of a client. Until one of its calls has been answered, they
+// fail within a second if their shard has lost its majority. It requires Store.MonitorMajorities.
+func WithEarlyFailure(ctx context.Context) context.Context {
+	return context.WithValue(ctx, earlyFailureKey{}, &earlyFailure{notBefore: time.Now().Add(earlyFailureWindow)})
+}
+
+// MonitorMajorities makes each call that waits probe the members of its shard. The caller must read every shard about once a second.
+func (s *Store) MonitorMajorities() {
+	for _, shard := range s.Shards {
+		shard.members.majority.isMonitored.Store(true)
+	}
+}
+
+// monitorCall returns the context of one call that needs a majority.
+func (m *memberSet) monitorCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	if !m.majority.isMonitored.Load() || getStaleView(ctx) != nil {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(suspicionDelay, func() {
+		failure, _ := ctx.Value(earlyFailureKey{}).(*earlyFailure)
+		for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, lossCheckInterval) {
+			isLost := !m.majority.hasAnswerSince(time.Now().Add(-suspicionDelay)) && m.suspectMajority()
+			if isLost && failure != nil && !failure.hasAnswer.Load() && time.Now().After(failure.notBefore) {
+				cancel(errMajorityLost)
+			}
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// suspectMajority starts a probe if one is due. It reports whether most members are down, or no call has been answered for CallTimeout.
+func (m *memberSet) suspectMajority() (isLost bool) {
+	s := &m.majority
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.suspectedAt.IsZero() || s.hasAnswerSince(s.suspectedAt) {
+		s.suspectedAt = time.Now()
+	}
+	if !s.isProbing && time.Since(s.probedAt) >= minProbeInterval {
+		s.isProbing, s.probedAt = true, time.Now()
+		go func() {
+			isReachable := m.probeMembers()
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.isProbing, s.failedAt = false, s.probedAt; isReachable {
+				s.failedAt = time.Time{}
+			}
+		}()
+	}
+	return !s.failedAt.IsZero() && !s.hasAnswerSince(s.failedAt) || time.Since(s.suspectedAt) >= CallTimeout
+}
+
+// probeMembers reports whether a majority of the members answers a serializable read.
+func (m *memberSet) probeMembers() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	results := make(chan bool, len(m.connections))
+	for _, connection := range m.connections {
+		go func() {
+			_, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte{0}, Serializable: true})
+			results <- err == nil
+		}()
+	}
+	counts := map[bool]int{}
+	for 2*counts[true] <= len(m.connections) && 2*counts[false] < len(m.connections) {
+		counts[<-results]++
+	}
+	return 2*counts[true] > len(m.connections)
+}
