@@ -9,10 +9,15 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/model"
 )
 
 // startPeriod covers a player's first requests. A stream's expiry gives its age only to the second.
 const startPeriod = 2 * time.Second
+
+// climbPeriod covers a player's first segments, also if a cache serves the very first.
+const climbPeriod = 10 * time.Second
 
 // describeSequence returns the objects that the stream is likely to request from index on.
 func (s *streamRequest) describeSequence(index int) fetch.Sequence {
@@ -39,6 +44,25 @@ func (s *streamRequest) adaptToPackage(sequence *fetch.Sequence, index int) {
 		sequence.End, sequence.UseCount = index+1, 2
 	}
 	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) && isLadderRung(s.version.Layout.Manifest, index)
+	if isSegment {
+		sequence.Switches = s.forecastSwitches(sequence.ReaderID, index)
+	}
+}
+
+// forecastSwitches records the request for the segment at index. It returns zero unless that has alternatives.
+func (s *streamRequest) forecastSwitches(readerID uint32, index int) (forecast selection.SwitchForecast) {
+	runs := s.version.Layout.Manifest.ListSegmentRuns()
+	runIndex := slices.IndexFunc(runs, func(run video.Run) bool { return !run.IsAuxiliary && run.Segments.Contains(index) })
+	if runIndex < 0 {
+		return forecast
+	}
+	class := model.ClassifyRun(runs, runIndex)
+	if class.Count == 1 {
+		return forecast
+	}
+	return s.server.switches.RecordRequest(selection.RungRequest{
+		ReaderID: readerID, Class: class, Position: index - int(runs[runIndex].Segments.First), IsStarting: s.arrivedAt.Sub(s.startedAt) < climbPeriod,
+	})
 }
 
 // isLadderRung reports whether the object at index belongs to one of several variants, and not to audio or subtitles.
