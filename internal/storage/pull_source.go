@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sort"
+	"sync"
 
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
@@ -50,9 +53,14 @@ func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout,
 		}
 		source.offsets = append(source.offsets, source.offsets[blockIndex]+layout.SumReplicaBytes(objectIndex, objectIndex+1))
 	}
+	batch := &objectBatch{server: s, placement: placement, layout: layout}
 	source.readBlock = func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error) {
-		priority.Sequence = fetch.Sequence{ReaderID: readerID, End: target.GetRangeEnd(objectIndexes[blockIndex])}
-		object, err := s.peers.ReadObject(ctx, placement, layout, objectIndexes[blockIndex], priority)
+		objectIndex := objectIndexes[blockIndex]
+		if object := batch.takeObject(ctx, objectIndex, target.GetRangeEnd(objectIndex), priority); object != nil {
+			return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object), nil
+		}
+		priority.Sequence = fetch.Sequence{ReaderID: readerID, End: target.GetRangeEnd(objectIndex)}
+		object, err := s.peers.ReadObject(ctx, placement, layout, objectIndex, priority)
 		if err != nil {
 			return nil, err
 		}
@@ -60,4 +68,38 @@ func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout,
 		return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object.Bytes()), nil
 	}
 	return source, nil
+}
+
+// objectBatch reads small objects, such as audio, with one request for many. Their requests would
+// otherwise take more CPU time than their bytes.
+type objectBatch struct {
+	server    *server
+	placement *video.Placement
+	layout    *fetch.Layout
+
+	mutex     sync.Mutex
+	first     int
+	objects   [][]byte
+	hasFailed bool
+}
+
+// takeObject returns nil if the caller has to read the object by itself. A batch stays before the object end.
+func (b *objectBatch) takeObject(ctx context.Context, index, end int, priority fetch.Priority) []byte {
+	const minBatchLength, maxBatchBytes = 8, 128 << 10 // of each fragment
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.first <= index && index < b.first+len(b.objects) {
+		return b.objects[index-b.first]
+	}
+	// The holders' disks probably resemble this node's.
+	offsets, maxBytes := b.layout.Offsets, int64(min(b.server.queue.GetSequentialBytes(diskqueue.File{}), maxBatchBytes))
+	length := sort.Search(end-index, func(count int) bool { return offsets[index+count+1]-offsets[index] > maxBytes })
+	if b.hasFailed || length < min(minBatchLength, end-index) || length < 2 || !b.server.peers.UsesWindows(b.placement) {
+		return nil
+	}
+	objects, err := b.server.peers.ReadObjects(ctx, b.placement, b.layout, index, index+length, priority)
+	if b.first, b.objects, b.hasFailed = index, objects, err != nil; b.hasFailed {
+		return nil
+	}
+	return objects[0]
 }
