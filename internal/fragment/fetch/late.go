@@ -144,7 +144,10 @@ func (o *operation) requestHedges(kind selection.HedgeKind, count int, now time.
 	if fragments == 0 { // Only second copies of the late fragments are left.
 		fragments = selection.AllFragments &^ current.received
 	}
-	selected := o.selectCopies(fragments, count, now)
+	selected := o.selectSecondReplica(current, now)
+	if len(selected) == 0 {
+		selected = o.selectCopies(fragments, count, now)
+	}
 	o.reader.hedgerMutex.Lock()
 	allowed := o.readPriority.GainsFromHedges(selected) && o.reader.hedger.TakeBudget(kind, len(selected))
 	o.reader.hedgerMutex.Unlock()

@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -50,12 +52,24 @@ func (o *operation) findReplica(ctx context.Context) (replica *selection.Candida
 		}
 	}
 	o.collectReports(candidates, len(candidates))
-	selected, found := selection.SelectReplica(candidates[:replicaCount], o.readPriority)
+	selected, found := selection.SelectReplica(candidates[:replicaCount], o.getObjectBytes(), o.readPriority)
 	if !found {
 		return nil, false
 	}
 	areFragmentsCached := len(candidates) > replicaCount && candidates[replicaCount].Report.IsResident()
 	return &selected, selected.Report.IsResident() || !areFragmentsCached && selected.Report.BeatsIdleDisks(o.getObjectBytes(), o.readPriority)
+}
+
+// selectSecondReplica returns another replica for a read that has requested only one, or nothing.
+// It replaces that with one disk operation, where fragments take eight.
+func (o *operation) selectSecondReplica(current progress, now time.Time) []selection.Candidate {
+	if !current.awaitsReplica || current.pendingCount > 1 {
+		return nil
+	}
+	o.copies = o.appendReplicas(o.copies[:0])
+	candidates := o.listCandidates(selection.Healthy, now)
+	slices.SortFunc(candidates, func(a, b selection.Candidate) int { return cmp.Compare(a.Backlog, b.Backlog) })
+	return candidates[:min(len(candidates), 1)]
 }
 
 // appendReplicas appends the read replicas that the operation may request.

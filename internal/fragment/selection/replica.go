@@ -14,6 +14,8 @@ const (
 	// A second of a disk's time has the weight idleDiskWeight + its backlog in seconds. Minimizing
 	// the weighted time (back-pressure routing) spends extra disk time only to relieve a long queue.
 	idleDiskWeight = 2.0
+	// Among replicas an idle disk weighs less, because the choice of another costs little more time.
+	idleReplicaWeight = 0.25
 	// An urgent read avoids a replica whose operation would not start within maxUrgentReplicaWait.
 	maxUrgentReplicaWait = 500 * time.Millisecond
 )
@@ -48,13 +50,21 @@ func (r *BlockReport) isTooLate(priority ReadPriority) bool {
 	return !r.IsResident() && priority.HasDeadline && !priority.IsBackground && r.Wait > max(maxUrgentReplicaWait, (priority.Slack-UrgentSlack)/2)
 }
 
-// SelectReplica returns the best of the replicas that have reported.
-func SelectReplica(replicas []Candidate, priority ReadPriority) (selected Candidate, found bool) {
+// SelectReplica returns the best of the replicas that have reported: a cached one, or else that with the least
+// weighted disk time. Under load, slow disks therefore get the small objects, on which they lose least.
+func SelectReplica(replicas []Candidate, objectBytes float64, priority ReadPriority) (selected Candidate, found bool) {
 	rank := func(report *BlockReport) float64 {
-		if report.isTooLate(priority) {
-			return report.getWeight() + unansweredBacklog/2
+		switch {
+		case report.IsResident():
+			return -float64(report.Location)
+		case report.Location == Unreported:
+			return math.Inf(1)
 		}
-		return report.getWeight() - float64(report.Location)
+		weight := idleReplicaWeight + report.Backlog.Seconds()
+		if report.isTooLate(priority) {
+			weight += unansweredBacklog
+		}
+		return weight * EstimateObjectTime(*report, objectBytes, 1)
 	}
 	selected = slices.MinFunc(replicas, func(a, b Candidate) int { return cmp.Compare(rank(&a.Report), rank(&b.Report)) })
 	return selected, selected.Report.Location != Unreported

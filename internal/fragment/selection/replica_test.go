@@ -48,9 +48,18 @@ func TestChoiceBetweenReplicaAndFragments(t *testing.T) {
 func TestSelectReplicaPrefersCachesThenShortQueues(t *testing.T) {
 	replicas := []Candidate{{}, {Report: newDiskReport(OnDisk, time.Second)}, {Report: newDiskReport(OnDisk, 0)}, {Report: newDiskReport(OnFlash, time.Minute)}}
 	for count := 1; count <= len(replicas); count++ {
-		selected, found := SelectReplica(replicas[:count], ReadPriority{})
+		selected, found := SelectReplica(replicas[:count], 1e6, ReadPriority{})
 		require.Equal(t, replicas[count-1], selected)
 		require.Equal(t, count > 1, found)
+	}
+}
+
+func TestSlowerReplicaGetsTheSmallObjects(t *testing.T) {
+	replicas := []Candidate{{Report: newDiskReport(OnDisk, time.Second)}, {Report: newDiskReport(OnDisk, 500*time.Millisecond)}}
+	replicas[1].Report.SecondsPerByte *= 2.2
+	for expectedIndex, objectBytes := range []float64{5e6, 64e3} {
+		selected, _ := SelectReplica(replicas, objectBytes, ReadPriority{})
+		require.Equal(t, replicas[expectedIndex], selected)
 	}
 }
 
