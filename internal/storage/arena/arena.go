@@ -55,9 +55,9 @@ type Monitor func() (end func())
 
 // Arena is safe for concurrent use. It holds no lock during I/O.
 type Arena struct {
-	directory string
-	monitor   Monitor
-	freeBytes atomic.Int64
+	directory             string
+	monitor               Monitor
+	totalBytes, freeBytes atomic.Int64
 
 	mutex sync.Mutex
 	free  []Extent // by address; no two can be merged
@@ -96,6 +96,7 @@ func Load(directory string, used []Extent, monitor Monitor) (loaded *Arena, allo
 	}
 	loaded.free = slices.DeleteFunc(loaded.free, func(extent Extent) bool { return extent.Length == 0 })
 	slices.SortFunc(loaded.free, compareAddresses)
+	loaded.totalBytes.Store(sumLengths(extents))
 	loaded.freeBytes.Store(sumLengths(loaded.free))
 	return loaded, allocations, nil
 }
@@ -110,6 +111,9 @@ func sumLengths(extents []Extent) (byteCount int64) {
 func getSlabPath(directory string, slab int) string {
 	return filepath.Join(directory, strconv.Itoa(slab))
 }
+
+// GetTotalBytes returns the size of the arena.
+func (a *Arena) GetTotalBytes() int64 { return a.totalBytes.Load() }
 
 // GetFreeBytes returns the space that Allocate and Shrink can take.
 func (a *Arena) GetFreeBytes() int64 { return a.freeBytes.Load() }
@@ -168,7 +172,9 @@ func (a *Arena) Shrink(byteCount int64) error {
 	a.freeBytes.Add(-sumLengths(taken))
 	a.mutex.Unlock()
 	err := punchHoles(taken, func(slab int) string { return getSlabPath(a.directory, slab) }, a.monitor)
-	if err != nil {
+	if err == nil {
+		a.totalBytes.Add(-sumLengths(taken))
+	} else {
 		for _, extent := range taken {
 			a.addFree(extent) // A later call tries again. Writing to a hole is harmless.
 		}

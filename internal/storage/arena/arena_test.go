@@ -50,6 +50,7 @@ func TestRandomOperationsAgreeWithALoadFromTheDisk(t *testing.T) {
 		loaded, found, err := Load(directory, used, ignoreCall)
 		require.NoError(t, err)
 		require.Equal(t, tested.ListFree(), loaded.ListFree())
+		require.Equal(t, tested.GetTotalBytes(), loaded.GetTotalBytes())
 		require.Equal(t, tested.GetFreeBytes(), loaded.GetFreeBytes())
 		for index := range used {
 			require.Equal(t, used[index], found[index].Extent)

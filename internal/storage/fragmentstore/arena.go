@@ -29,8 +29,6 @@ const (
 // diskArena is the arena of one disk, which may have no space. Each allocation in replicas holds one reference.
 type diskArena struct {
 	*arena.Arena
-	hasSpace bool // when it was loaded
-
 	mutex    sync.Mutex
 	replicas map[packedKey]*arena.Allocation
 	// readBytes has the recent reads of the disk's replicas, also of those outside the arena.
@@ -209,7 +207,6 @@ func (d *disk) loadArena(names []string) (loaded *diskArena, invalid []string, e
 			invalid = append(invalid, names[index])
 		}
 	}
-	loaded.hasSpace = loaded.GetFreeBytes() > 0 || len(loaded.replicas) > 0
 	return loaded, invalid, nil
 }
 

@@ -30,8 +30,10 @@ type DiskStatus struct {
 	TotalBytes int64
 	// FreeBytes is the space for other copies than read replicas: what is unused above the reserve, plus ReplicaBytes.
 	FreeBytes, ReplicaBytes int64
-	Error                   error // why the disk is not writable; nil if it is
-	State                   api.DiskState
+	// ArenaBytes is the space on the outer cylinders that is reserved for read replicas, used or not.
+	ArenaBytes int64
+	Error      error // why the disk is not writable; nil if it is
+	State      api.DiskState
 	// UnavailableFor is the time since the disk hung or failed.
 	UnavailableFor time.Duration
 	CopyCount      int
@@ -249,7 +251,7 @@ func isOutOfSpace(err error) bool {
 }
 
 func (d *disk) getStatus() DiskStatus {
-	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), ReplicaBytes: d.getReplicaBytes()}
+	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), ReplicaBytes: d.getReplicaBytes(), ArenaBytes: d.arena.Load().GetTotalBytes()}
 	status.FreeBytes = max(0, d.freeBytes.Load()+d.arena.Load().GetFreeBytes()+status.ReplicaBytes)
 	if outage := d.getOutage(); outage != nil {
 		status.Error, status.UnavailableFor = outage, time.Since(outage.startedAt)

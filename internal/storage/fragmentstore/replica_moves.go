@@ -32,7 +32,7 @@ func (s *Store) RecordReplicaRead(key video.CopyKey, byteCount int) {
 		current := s.disks[diskIndex].arena.Load()
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
-		if current.hasSpace {
+		if current.GetTotalBytes() > 0 {
 			current.readBytes[packKey(key)] += float64(byteCount)
 		}
 	}
