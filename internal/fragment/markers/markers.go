@@ -127,7 +127,12 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
 		return w.spreadRemoval(ctx, write)
 	} else if batch.Revision != 0 && !batch.OmitsWitnesses {
-		return write.spreadChange(ctx)
+		if err := write.spreadChange(ctx); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.Availability != nil }) {
+		return w.spreadRemoval(ctx, write)
 	}
 	return nil
 }

@@ -81,6 +81,7 @@ func (p *markerPoller) clearRemovals() {
 	}
 	p.removals.references.Clear()
 	p.removals.deletionOrders.Clear()
+	p.removals.restrictionOrders.Clear()
 	for _, node := range p.nodes {
 		node.readAt, node.calledAt, node.isNeeded = time.Time{}, time.Time{}, false
 	}

@@ -38,8 +38,9 @@ type Demand interface {
 
 // Removals holds those that storage nodes have reported. Its zero value is empty, and it is safe for concurrent use.
 type Removals struct {
-	references     sync.Map // as keys
-	deletionOrders sync.Map // the highest of each video ID
+	references        sync.Map // as keys
+	deletionOrders    sync.Map // the highest of each video ID
+	restrictionOrders sync.Map // the same, including changes of availability
 	// polledAt is a time since which a quorum has answered: for each partition of the video IDs, and last for the cluster.
 	polledAt [markers.PartitionCount + 1]atomic.Pointer[time.Time]
 }
@@ -100,8 +101,18 @@ func (r *Removals) ContainsVersion(reference video.Reference, commitOrder uint64
 	return found || r.isDeleted(reference.ID, commitOrder)
 }
 
+// GetRestrictionOrder returns the highest reported order of a delete of videoID or a change of its availability, or 0.
+func (r *Removals) GetRestrictionOrder(videoID string) uint64 {
+	stored, _ := r.restrictionOrders.Load(videoID)
+	order, _ := stored.(uint64)
+	return order
+}
+
 func (r *Removals) addRemoval(removal control.Removal) {
 	r.references.Store(removal.Reference, nil)
+	if order := max(removal.DeletionOrder, removal.RestrictionOrder); order > r.GetRestrictionOrder(removal.Reference.ID) {
+		r.restrictionOrders.Store(removal.Reference.ID, order)
+	}
 	if removal.DeletionOrder > 0 && !r.isDeleted(removal.Reference.ID, removal.DeletionOrder) {
 		r.deletionOrders.Store(removal.Reference.ID, removal.DeletionOrder)
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// MaxEvidenceAge leaves time to end an open response within the 10 s of a takedown.
 	MaxEvidenceAge = 8 * time.Second
-	// UnknownCommitOrder is the commit order of a version whose record the gateway has not read.
+	// UnknownCommitOrder is the video order of a version whose record the gateway has not read.
 	UnknownCommitOrder = math.MaxUint64
 	// demandLifetime exceeds the time between the requests of a playing viewer.
 	demandLifetime = time.Minute
@@ -77,26 +77,34 @@ func (m *Monitor) hasEvidence(videoID string, maxAge time.Duration) bool {
 	return min(now.Sub(*shard.completeAt.Load()), now.Sub(m.marked.GetPollTime(partition))) < maxAge
 }
 
-// CheckMarkers is CheckRemovals, but also returns catalog.ErrNotFound if a storage node has reported the version's removal.
-func (m *Monitor) CheckMarkers(reference video.Reference, commitOrder uint64) error {
+// CheckMarkers is CheckRemovals, but also returns catalog.ErrNotFound if a storage node has reported the version's removal,
+// and ErrOutdated. videoOrder is video.Placement.GetVideoOrder of the caller's lookup.
+func (m *Monitor) CheckMarkers(reference video.Reference, videoOrder uint64) error {
 	err := m.CheckRemovals(reference)
-	if err == nil && m.marked.ContainsVersion(reference, commitOrder) {
+	if err == nil && m.marked.ContainsVersion(reference, videoOrder) {
 		return fmt.Errorf("%w: a storage node reports the removal of version %s of video %q", kv.ErrNotFound, reference.Version, reference.ID)
+	} else if err == nil && videoOrder < m.getRestrictionOrder(reference.ID) {
+		return fmt.Errorf("video %q: %w", reference.ID, ErrOutdated)
 	}
 	return err
 }
 
 // CheckEvidence is CheckMarkers, but also returns catalog.ErrUnavailable if the gateway may have missed a
 // removal that is older than MaxEvidenceAge. The version must be tracked.
-func (m *Monitor) CheckEvidence(ctx context.Context, reference video.Reference, commitOrder uint64) error {
-	return m.CheckEvidenceAge(ctx, reference, commitOrder, MaxEvidenceAge)
+func (m *Monitor) CheckEvidence(ctx context.Context, reference video.Reference, videoOrder uint64) error {
+	return m.CheckLookup(ctx, reference, videoOrder, MaxEvidenceAge)
 }
 
-// CheckEvidenceAge is CheckEvidence with maxAge in place of MaxEvidenceAge.
-func (m *Monitor) CheckEvidenceAge(ctx context.Context, reference video.Reference, commitOrder uint64, maxAge time.Duration) error {
+// CheckEvidenceAge is CheckLookup without ErrOutdated.
+func (m *Monitor) CheckEvidenceAge(ctx context.Context, reference video.Reference, videoOrder uint64, maxAge time.Duration) error {
+	return m.CheckLookup(ctx, reference, max(videoOrder, m.getRestrictionOrder(reference.ID)), maxAge)
+}
+
+// CheckLookup is CheckEvidence with maxAge in place of MaxEvidenceAge.
+func (m *Monitor) CheckLookup(ctx context.Context, reference video.Reference, videoOrder uint64, maxAge time.Duration) error {
 	for waitTime := time.Duration(0); ; waitTime += evidenceRetryInterval {
 		hasEvidence := m.hasEvidence(reference.ID, maxAge) // A poll records its removals before its time.
-		if err := m.CheckMarkers(reference, commitOrder); err != nil || hasEvidence {
+		if err := m.CheckMarkers(reference, videoOrder); err != nil || hasEvidence {
 			return err
 		}
 		if waitTime >= evidenceTimeout || !wait.Sleep(ctx, evidenceRetryInterval) {

@@ -2,6 +2,7 @@ package takedown
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -9,15 +10,22 @@ import (
 
 // Lease is one response's permission to send a version, which need not be among the open versions.
 type Lease struct {
-	Reference   video.Reference
-	CommitOrder uint64
+	Reference video.Reference
+	// CommitOrder is the video order of the last lookup, and Availability is from that lookup too.
+	CommitOrder  uint64
+	Availability video.Availability
 	// TrackedAt is initially a time before the version's lookup.
 	TrackedAt time.Time
 }
 
 // NewLease returns the lease of a record that was read after lookupStartedAt.
 func NewLease(record *video.Record, lookupStartedAt time.Time) Lease {
-	return Lease{Reference: record.Reference(), CommitOrder: record.GetCommitOrder(), TrackedAt: lookupStartedAt}
+	return Lease{Reference: record.Reference(), CommitOrder: record.GetCommitOrder(), Availability: record.Availability, TrackedAt: lookupStartedAt}
+}
+
+// SetPlacement applies a lookup of the lease's version.
+func (l *Lease) SetPlacement(placement *video.Placement) {
+	l.CommitOrder, l.Availability = placement.GetVideoOrder(), placement.Availability
 }
 
 // RenewLease returns an error if the response must end. It must be called about once a second.
@@ -27,5 +35,17 @@ func (m *Monitor) RenewLease(ctx context.Context, lease *Lease) error {
 	if err := m.Track(lease.Reference, trackedAt); err != nil {
 		return err
 	}
+	err := m.CheckEvidence(ctx, lease.Reference, lease.CommitOrder)
+	mayBeOutdated := err == nil && lease.CommitOrder == UnknownCommitOrder && m.getRestrictionOrder(lease.Reference.ID) > 0
+	if !mayBeOutdated && !errors.Is(err, ErrOutdated) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	placement, err := m.catalog.GetVersion(ctx, lease.Reference)
+	if err != nil {
+		return err
+	}
+	lease.SetPlacement(placement)
 	return m.CheckEvidence(ctx, lease.Reference, lease.CommitOrder)
 }

@@ -63,7 +63,7 @@ func TestOutagePollsOnlyTheRangesOfVideosInUse(t *testing.T) {
 		require.Zero(t, o.callCount.Load())
 		film := video.Reference{ID: "film", Version: video.Version{1}}
 		for range 20 {
-			require.NoError(t, o.CheckEvidenceAge(t.Context(), film, 1, 2500*time.Millisecond))
+			require.NoError(t, o.CheckLookup(t.Context(), film, 1, 2500*time.Millisecond))
 			time.Sleep(time.Second)
 		}
 		require.InDelta(t, 52*10, o.callCount.Load(), 52)
@@ -111,4 +111,14 @@ func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
 	require.ErrorContains(t, monitor.CheckEvidence(ctx, kept, 7), "reports the removal")
 	require.ErrorContains(t, monitor.CheckEvidence(ctx, purged, 8), "reports the removal")
 	require.ErrorIs(t, monitor.CheckEvidence(ctx, purged, 8), kv.ErrNotFound)
+}
+
+func TestMarkerOfARestrictionOutdatesOnlyEarlierLookups(t *testing.T) {
+	runInOutage(t, func(t *testing.T, o *outage) {
+		film := video.Reference{ID: "film", Version: video.Version{1}}
+		o.removed.Store(&[]control.Removal{{Reference: video.Reference{ID: "film"}, RestrictionOrder: 7}})
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, o.CheckEvidence(t.Context(), film, 6), ErrOutdated)
+		require.NoError(t, o.CheckEvidence(t.Context(), film, 7))
+	})
 }

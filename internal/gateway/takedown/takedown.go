@@ -29,12 +29,16 @@ const (
 // Monitor follows the catalog's log of removed versions. Only a version that is open is known to
 // exist: a gateway has no record of the removals from before its start, or in a gap of the log.
 type Monitor struct {
-	catalog      *catalog.Catalog
-	openVersions iter.Seq[video.Reference]
-	closeVersion func(video.Reference)
-	removals     *lru.Cache[video.Reference, bool] // false while the removal is a pending write
-	incarnation  atomic.Uint64                     // of the catalog when it was last complete
-	shards       []shardState
+	// OnLookup, unless nil, receives the placements that are looked up after a gap. It must be set before Run.
+	OnLookup func(*video.Placement)
+
+	catalog           *catalog.Catalog
+	openVersions      iter.Seq[video.Reference]
+	closeVersion      func(video.Reference)
+	removals          *lru.Cache[video.Reference, bool] // false while the removal is a pending write
+	restrictionOrders *lru.Cache[string, uint64]        // by video ID
+	incarnation       atomic.Uint64                     // of the catalog when it was last complete
+	shards            []shardState
 
 	incarnationPolledAt atomic.Pointer[time.Time] // the start of the last poll that confirmed incarnation
 	marked              markerquorum.Removals
@@ -60,6 +64,7 @@ type shardState struct {
 func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], closeVersion func(video.Reference)) *Monitor {
 	removals, _ := lru.New[video.Reference, bool](maxRemovalCount) // The size is positive.
 	monitor := &Monitor{catalog: store, openVersions: openVersions, closeVersion: closeVersion, removals: removals, shards: make([]shardState, store.ShardCount())}
+	monitor.restrictionOrders, _ = lru.New[string, uint64](maxRemovalCount)
 	createdAt := time.Now() // Every version is looked up later.
 	monitor.incarnationPolledAt.Store(&createdAt)
 	for index := range monitor.shards {
@@ -99,6 +104,7 @@ func (m *Monitor) pollIncarnation(ctx context.Context) {
 			return
 		}
 		m.removals.Purge()
+		m.restrictionOrders.Purge()
 		for _, reference := range slices.Collect(m.openVersions) {
 			m.closeVersion(reference)
 		}
@@ -110,8 +116,8 @@ func (m *Monitor) pollIncarnation(ctx context.Context) {
 // pollShard returns the revision up to which all removals have been applied.
 func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision int64) int64 {
 	shard, startedAt := &m.shards[shardIndex], time.Now()
-	removed, revision, err := m.catalog.ListRemovals(ctx, shardIndex, afterRevision)
-	isRebuilding := false
+	restrictions, revision, err := m.catalog.ListRestrictions(ctx, shardIndex, afterRevision)
+	removed, isRebuilding := m.applyRestrictions(restrictions), false
 	if errors.Is(err, catalog.ErrRemovalsUnknown) {
 		shard.gapAt.Store(new(time.Now()))
 		err = m.confirmVersions(ctx, shardIndex, m.listOpenVersions(shardIndex))
@@ -180,6 +186,8 @@ func (m *Monitor) confirmVersions(ctx context.Context, shardIndex int, reference
 	for index, placement := range placements {
 		if placement == nil {
 			m.applyRemoval(references[index])
+		} else {
+			m.applyLookup(placement)
 		}
 		m.shards[shardIndex].unconfirmed.Delete(references[index])
 	}

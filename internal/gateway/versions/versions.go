@@ -56,7 +56,7 @@ func (v *Version) GetPlacement() *video.Placement { return v.placement.Load() }
 func (v *Version) updatePlacement(placement *video.Placement) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if placement.Generation > v.GetPlacement().Generation {
+	if known := v.GetPlacement(); placement.Generation > known.Generation || placement.GetVideoOrder() > known.GetVideoOrder() {
 		v.placement.Store(placement)
 	}
 }
@@ -64,7 +64,7 @@ func (v *Version) updatePlacement(placement *video.Placement) {
 // PollPlacement implements fetch.PlacementSource. The read does not wait for metadata, which may be down.
 func (v *Version) PollPlacement() *video.Placement {
 	if due, now := v.pollAt.Load(), time.Now(); getMonotonicNanoseconds(now) >= due && v.pollAt.CompareAndSwap(due, getMonotonicNanoseconds(now.Add(pollInterval))) {
-		go v.table.refresh(context.Background(), v) //nolint:errcheck // The next poll tries again.
+		go v.table.Refresh(context.Background(), v) //nolint:errcheck // The next poll tries again.
 	}
 	return v.GetPlacement()
 }
@@ -89,6 +89,11 @@ type Table struct {
 func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metrics prometheus.Registerer) *Table {
 	table := &Table{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *Version]{})}
 	table.Takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
+	table.Takedowns.OnLookup = func(placement *video.Placement) {
+		if version := table.FindOpen(placement.Version); version != nil {
+			version.updatePlacement(placement)
+		}
+	}
 	table.CatalogLookups = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "catalog_lookups_total", Help: "Catalog reads for starts and running streams."})
 	table.manifestReads = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "manifest_reads_total", Help: "Manifests read from storage nodes."})
 	return table
@@ -129,12 +134,26 @@ func (t *Table) OpenReference(ctx context.Context, reference video.Reference, no
 	// The next time is set before the catalog is read, so a change during the read is not lost.
 	if due := version.refreshAt.Load(); getMonotonicNanoseconds(now) >= due && version.refreshAt.CompareAndSwap(due, getMonotonicNanoseconds(now.Add(refreshInterval))) {
 		go func() {
-			if t.refresh(context.Background(), version) != nil {
+			if t.Refresh(context.Background(), version) != nil {
 				version.refreshAt.Store(getMonotonicNanoseconds(time.Now().Add(refreshRetryInterval)))
 			}
 		}()
 	}
-	return version, t.Takedowns.CheckEvidence(ctx, reference, version.GetPlacement().GetCommitOrder())
+	return version, t.CheckEvidence(ctx, version, takedown.MaxEvidenceAge)
+}
+
+// CheckEvidence returns nil if the version's placement reflects every takedown and change of availability that is older than maxAge.
+func (t *Table) CheckEvidence(ctx context.Context, version *Version, maxAge time.Duration) error {
+	checkPlacement := func() error {
+		placement := version.GetPlacement()
+		return t.Takedowns.CheckLookup(ctx, placement.Reference(), placement.GetVideoOrder(), maxAge)
+	}
+	if err := checkPlacement(); !errors.Is(err, takedown.ErrOutdated) {
+		return err
+	} else if err := t.Refresh(ctx, version); err != nil {
+		return err
+	}
+	return checkPlacement()
 }
 
 // OpenWithLookupTimeout is OpenReference with a limit on the wait for metadata, but not for the disks.
@@ -215,7 +234,8 @@ func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*
 	return t.catalog.GetVersion(kv.WithFallback(ctx, t.Fallback), reference)
 }
 
-func (t *Table) refresh(ctx context.Context, version *Version) error {
+// Refresh looks the version up, and closes it if it is gone or in the trash.
+func (t *Table) Refresh(ctx context.Context, version *Version) error {
 	reference := version.GetPlacement().Reference()
 	placement, err := t.lookUpVersion(ctx, reference)
 	switch {

@@ -15,7 +15,7 @@ const NotifyDrained Procedure[DrainedNotice, Empty] = "/vodstore.v1.Storage/Noti
 // DrainedNotice has the revision of the registration whose drain has ended.
 type DrainedNotice struct{ Revision int64 }
 
-// ListRemovalsRequest selects the markers with IsDeleted that the node has received within MaxAge.
+// ListRemovalsRequest selects the markers with IsDeleted or an Availability that the node has received within MaxAge.
 type ListRemovalsRequest struct {
 	MaxAge time.Duration
 	// LastNodeID is the highest that the caller knows.
@@ -40,4 +40,6 @@ type RemovalList struct {
 type Removal struct {
 	Reference     video.Reference
 	DeletionOrder uint64
+	// RestrictionOrder is that of a change of the ID's availability, which outdates the earlier lookups.
+	RestrictionOrder uint64 `cbor:",omitempty"`
 }

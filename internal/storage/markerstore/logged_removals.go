@@ -18,7 +18,7 @@ type loggedRemovals struct {
 }
 
 func (l *loggedRemovals) addMarker(marker *video.Marker) {
-	if order, removal := max(marker.CommitOrder, marker.RemovalOrder), newRemoval(marker); marker.IsDeleted && order > l.droppedOrder {
+	if order, removal := max(marker.CommitOrder, marker.RemovalOrder), newRemoval(marker); isRemoval(marker) && order > l.droppedOrder {
 		if l.orders[removal] = max(l.orders[removal], order); len(l.orders) > 2*maxRecentRemovalCount {
 			l.dropOldest()
 		}

@@ -35,7 +35,12 @@ type receivedRemoval struct {
 	receivedAt time.Time
 }
 
+func isRemoval(marker *video.Marker) bool { return marker.IsDeleted || marker.Availability != nil }
+
 func newRemoval(marker *video.Marker) control.Removal {
+	if !marker.IsDeleted {
+		return control.Removal{Reference: video.Reference{ID: marker.VideoID}, RestrictionOrder: marker.CommitOrder}
+	}
 	return control.Removal{Reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, DeletionOrder: marker.CommitOrder}
 }
 
@@ -43,7 +48,7 @@ func (r *recentRemovals) addMarkers(markers []video.Marker) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range markers {
-		if marker := &markers[index]; marker.IsDeleted {
+		if marker := &markers[index]; isRemoval(marker) {
 			r.entries = append(r.entries, receivedRemoval{newRemoval(marker), time.Now()})
 		}
 	}
