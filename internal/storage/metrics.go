@@ -99,6 +99,7 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 		report(gauge, "disk_available", "1 unless the disk is hung or has failed.", available)
 		report(gauge, "disk_writable", "1 if the disk accepts new copies.", writable)
 		report(gauge, "disk_free_bytes", "Space above the reserve that is unused or holds read replicas.", float64(disk.FreeBytes))
+		report(gauge, "disk_arena_bytes", "Space on the outer cylinders that is reserved for read replicas.", float64(disk.ArenaBytes))
 		report(gauge, "disk_total_bytes", "Size of the file system.", float64(disk.TotalBytes))
 	}
 }

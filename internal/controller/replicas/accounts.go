@@ -45,13 +45,13 @@ func (a *accounts) copyUsage() usageTable {
 }
 
 // reserveNode returns the node for next, which must be passed to endReservation, or 0 if there is no room.
-func (a *accounts) reserveNode(view *health.View, fleet *fleetSummary, placement *video.Placement, next addition, added replicaUsage, budgetBytes int64) video.NodeID {
+func (a *accounts) reserveNode(view *health.View, capacities capacityTable, placement *video.Placement, next addition, added replicaUsage, budgetBytes int64) video.NodeID {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if addedBytes := next.countAddedBytes(placement); addedBytes > 0 && a.used.total.bytes+addedBytes > budgetBytes {
 		return 0
 	}
-	node := nodeChooser{view, fleet, &a.used, &a.pending, a.random}.chooseNode(placement, next.target, added)
+	node := nodeChooser{view, capacities, &a.used, &a.pending, a.random}.chooseNode(placement, next.target, added)
 	if node != 0 {
 		a.addReservation(node, added)
 	}

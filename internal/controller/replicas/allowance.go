@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ type allowance struct {
 
 // convertToAllowance returns the part of a full allowance that creating the replicas takes.
 func (f *fleetSummary) convertToAllowance(created nodeUsage) float64 {
-	return replica.EstimateCopySeconds(f.disk, created.count, created.bytes) / (allowanceFraction * allowancePeriod.Seconds() * float64(max(f.diskCount, 1)))
+	return replica.EstimateCopySeconds(cmp.Or(f.disk, f.savedDisk), created.count, created.bytes) / (allowanceFraction * allowancePeriod.Seconds() * float64(max(f.diskCount, 1)))
 }
 
 func (a *allowance) exceeds(reserve float64) bool {

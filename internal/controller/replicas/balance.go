@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -48,7 +49,10 @@ func (t capacityTable) addSample(view *health.View, fleet *fleetSummary, weight 
 		capacities, isKnown := t[server.ID]
 		var current [resourceCount]float64
 		if server.IsUp() && !server.IsLeaving() {
-			current = [resourceCount]float64{estimateSpeed(server, fleet.disk), float64(fleet.getCacheBytes(server))}
+			current = [resourceCount]float64{cmp.Or(capacities[diskTime].current, float64(countDisks(server))), float64(fleet.getCacheBytes(server))}
+			if fleet.hasCredibleModel(server) {
+				current[diskTime] = fleet.estimateSpeed(server)
+			}
 		} else if !isKnown {
 			continue
 		}

@@ -35,7 +35,7 @@ func newPlacedLibrary(nodeCount int, flashBytes int64) placedLibrary {
 	l.runPass(0.05)
 	oldNodes := &health.View{Registered: l.view.Registered[:oldNodeCount]}
 	l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used replicaUsage) {
-		stored.Node = placed.reserveNode(oldNodes, hardDisks, placement, addition{target: *stored}, used, math.MaxInt64)
+		stored.Node = placed.reserveNode(oldNodes, measureCapacities(oldNodes), placement, addition{target: *stored}, used, math.MaxInt64)
 		placed.endReservation(stored.Node, used, true)
 	})
 	// Tasks run in the order of popularity, and scans do not.

@@ -32,7 +32,7 @@ func assignCatalog(t *testing.T, c *syntheticCatalog, memoryBytes, flashBytes in
 	for _, server := range c.view.Registered {
 		server.Status.MemoryBytes, server.Status.FlashBytes = memoryBytes, flashBytes
 	}
-	c.fleet.Store(&fleetState{fleetSummary: fleetSummary{spaceBytes: 1e18, diskBytesPerSecond: hardDisks.diskBytesPerSecond}})
+	c.fleet.Store(&fleetState{fleetSummary: fleetSummary{spaceBytes: 1e18, savedDisk: hardDisk}})
 	c.applied = c.rankVideos(t, c.lastPass.Load().ranking)
 	ranked := c.rankVideos(t, c.applied)
 	c.comparePass(t, ranked)

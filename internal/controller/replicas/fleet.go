@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"cmp"
+
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
@@ -10,6 +12,9 @@ import (
 const (
 	// minSeekSeconds separates the positioning time of a disk, without its hiccups, from that of flash.
 	minSeekSeconds = 0.0007
+	// A node is idle below minLoadedUtilization. Its model then rests on few operations, which a cache may have served.
+	// It is ignored if it positions maxIdleSpeedup times as fast as the saved disk.
+	minLoadedUtilization, maxIdleSpeedup = 0.05, 3
 	// Idle disks allow tasksPerIdleDisk concurrent tasks each. From busyUtilization up, disksPerBusyTask disks share one.
 	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
 	// While the space is being filled, disksPerViewedTask disks share a task for a video with views, however busy they are.
@@ -29,12 +34,12 @@ type fleetSummary struct {
 	// cacheBytes sums getCacheBytes over the cachingNodeCount nodes where it is positive.
 	flashBytes, cacheBytes int64
 	cachingNodeCount       int
-	// diskBytesPerSecond is the saved typical disk's, which seldom changes, or 0.
-	diskBytesPerSecond float64
-	utilization        float64
+	// savedDisk is the typical disk of the ranking, which seldom changes, or the zero value.
+	savedDisk   model.Disk
+	utilization float64
 	// hasRoom means that some node accepts replicas.
 	hasRoom bool
-	// disk averages the nodes that ask for windows, and prefersWindows means that most nodes do.
+	// disk averages the credible models of the nodes that ask for windows, and prefersWindows means that most nodes do.
 	disk           model.Disk
 	prefersWindows bool
 }
@@ -43,13 +48,39 @@ func countDisks(server *health.Server) int { return max(len(server.Status.Queues
 
 // getCacheBytes returns the size of the node's assignment to memory and flash.
 func (f *fleetSummary) getCacheBytes(server *health.Server) int64 {
-	return replica.ComputeCacheBytes(server.Status.FlashBytes, server.Status.MemoryBytes, float64(countDisks(server))*f.diskBytesPerSecond)
+	var bytesPerSecond float64
+	if f.savedDisk.SecondsPerByte > 0 {
+		bytesPerSecond = float64(countDisks(server)) / f.savedDisk.SecondsPerByte
+	}
+	return replica.ComputeCacheBytes(server.Status.FlashBytes, server.Status.MemoryBytes, bytesPerSecond)
+}
+
+func isIdle(server *health.Server) bool { return server.Status.Utilization < minLoadedUtilization }
+
+// getUsualPositioning leaves out the hiccups.
+func getUsualPositioning(disk model.Disk) float64 {
+	return disk.Positioning.Shift + disk.Positioning.ExpMean
+}
+
+func (f *fleetSummary) hasCredibleModel(server *health.Server) bool {
+	return !isIdle(server) || maxIdleSpeedup*getUsualPositioning(server.Status.Model) >= getUsualPositioning(f.savedDisk)
+}
+
+// estimateSpeed returns the node's rate of typical windows, which transfer for three positioning times.
+func (f *fleetSummary) estimateSpeed(server *health.Server) float64 {
+	const transferFraction = 0.75
+	getRatio := func(own, typical float64) float64 { return cmp.Or(own, typical, 1) / cmp.Or(typical, own, 1) }
+	own := server.Status.Model
+	positioningRatio := getRatio(own.Positioning.Mean(), f.disk.Positioning.Mean())
+	if isIdle(server) { // It has too few operations to count hiccups.
+		positioningRatio = getRatio(getUsualPositioning(own), getUsualPositioning(f.disk))
+	}
+	return float64(countDisks(server)) / ((1-transferFraction)*positioningRatio + transferFraction*getRatio(own.SecondsPerByte, f.disk.SecondsPerByte))
 }
 
 func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary) {
-	if savedDisk.SecondsPerByte > 0 {
-		fleet.diskBytesPerSecond = 1 / savedDisk.SecondsPerByte
-	}
+	fleet.savedDisk = savedDisk
+	slowNodeCount := 0
 	var slowDisks []model.Disk
 	fleet.spaceBytes, fleet.replicaBytes = sumSpaceBytes(view)
 	for _, server := range view.Registered {
@@ -67,15 +98,17 @@ func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary
 		fleet.hasRoom = fleet.hasRoom || acceptsReplica(server, 0)
 		fleet.utilization += server.Status.Utilization / float64(view.UpCount)
 		if server.Status.PrefersWindows {
-			slowDisks = append(slowDisks, server.Status.Model)
+			if slowNodeCount++; fleet.hasCredibleModel(server) {
+				slowDisks = append(slowDisks, server.Status.Model)
+			}
 		}
 	}
-	fleet.disk, fleet.prefersWindows = model.AverageDisks(slowDisks), 2*len(slowDisks) > fleet.nodeCount
+	fleet.disk, fleet.prefersWindows = model.AverageDisks(slowDisks), 2*slowNodeCount > fleet.nodeCount
 	return fleet
 }
 
 func (f *fleetSummary) isSeeking() bool {
-	return f.prefersWindows && f.disk.Positioning.Shift+f.disk.Positioning.ExpMean >= minSeekSeconds
+	return f.prefersWindows && getUsualPositioning(f.disk) >= minSeekSeconds
 }
 
 // getIdleFraction falls from 1 on idle disks to 0 at busyUtilization. Repairs take all idle time.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
@@ -20,8 +19,8 @@ const (
 
 // nodeChooser is the input of one placement decision.
 type nodeChooser struct {
-	view  *health.View
-	fleet *fleetSummary
+	view       *health.View
+	capacities capacityTable
 	// used includes pending, the replicas that are being created.
 	used, pending *usageTable
 	random        *rand.Rand
@@ -34,14 +33,14 @@ func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, a
 	var bestCosts [3]float64
 	comparedCount := 0
 	for server := range drawServers(c.view.Registered, c.random) {
-		if !canReceive(server, placement, target, added.bytes+c.pending.nodes[server.ID].bytes) {
+		if c.capacities[server.ID][diskTime].current == 0 || !canReceive(server, placement, target, added.bytes+c.pending.nodes[server.ID].bytes) {
 			continue
 		}
-		used, speed := c.used.nodes[server.ID].add(added.nodeUsage, 1), estimateSpeed(server, c.fleet.disk)
+		used, speed := c.used.nodes[server.ID].add(added.nodeUsage, 1), c.capacities[server.ID][diskTime].current
 		classLoad := c.used.classLoads[nodeClass{server.ID, added.popularityClass}] + added.diskLoad
 		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), classLoad / speed, used.diskLoad / speed}
-		if cacheBytes := c.fleet.getCacheBytes(server); added.resource == cacheSpace || added.cacheBytes > 0 && cacheBytes == 0 {
-			costs[1] = float64(used.cacheBytes) / float64(cacheBytes)
+		if cacheBytes := c.capacities[server.ID][cacheSpace].current; added.resource == cacheSpace || added.cacheBytes > 0 && cacheBytes == 0 {
+			costs[1] = float64(used.cacheBytes) / cacheBytes
 		} else if added.isHeavy {
 			costs[1] = 0
 		}
@@ -90,13 +89,4 @@ func isAlternative(first, second video.Copy) bool {
 		}
 	}
 	return false
-}
-
-// estimateSpeed returns the node's rate of typical windows, which transfer for three positioning times.
-func estimateSpeed(server *health.Server, typicalDisk model.Disk) float64 {
-	const transferFraction = 0.75
-	getRatio := func(own, typical float64) float64 { return cmp.Or(own, typical, 1) / cmp.Or(typical, own, 1) }
-	own := server.Status.Model
-	return float64(countDisks(server)) / ((1-transferFraction)*getRatio(own.Positioning.Mean(), typicalDisk.Positioning.Mean()) +
-		transferFraction*getRatio(own.SecondsPerByte, typicalDisk.SecondsPerByte))
 }

@@ -29,10 +29,14 @@ func setFreeBytes(server *health.Server, freeBytes int64) {
 	server.Status.FreeBytes, server.Status.Disks[0].FreeBytes = freeBytes, freeBytes
 }
 
+func measureCapacities(view *health.View) capacityTable {
+	return capacityTable{}.addSample(view, hardDisks, 1)
+}
+
 func placeReplicas(view *health.View, count int, added replicaUsage, budgetBytes int64) map[video.NodeID]nodeUsage {
 	a := accounts{random: rand.New(rand.NewPCG(1, 1))}
 	for range count {
-		if node := a.reserveNode(view, hardDisks, &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, budgetBytes); node != 0 {
+		if node := a.reserveNode(view, measureCapacities(view), &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, budgetBytes); node != 0 {
 			a.endReservation(node, added, true)
 		}
 	}
@@ -49,6 +53,17 @@ func TestLoadFollowsSpeedAndAvoidsNodesThatAreFilling(t *testing.T) {
 	require.Equal(t, []int64{200, 100, 400, 0, 0}, []int64{used[1].count, used[2].count, used[3].count, used[4].count, used[5].count})
 }
 
+func TestIdleNodeKeepsItsSpeedWhileACacheServesIt(t *testing.T) {
+	view := newView(2)
+	view.ByID[1].Status.Model = hardDisk.ScaleTimes(2)
+	capacities := measureCapacities(view)
+	view.ByID[1].Status.Model = hardDisk.ScaleTimes(0.1)
+	require.Equal(t, model.AverageDisks([]model.Disk{hardDisk}), summarizeFleet(view, hardDisk).disk)
+	require.InDelta(t, 0.5, capacities.addSample(view, hardDisks, 1)[1][diskTime].current, 1e-9)
+	view.ByID[1].Status.Utilization = 0.1
+	require.InDelta(t, 10, capacities.addSample(view, hardDisks, 1)[1][diskTime].current, 1e-9)
+}
+
 func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
 	view := newView(3)
 	view.ByID[1].Status.FlashBytes, view.ByID[2].Status.FlashBytes = 1e6, 3e6
@@ -61,7 +76,7 @@ func TestEachPopularityClassIsBalancedByItself(t *testing.T) {
 	a.used.addUsage(1, replicaUsage{nodeUsage: nodeUsage{diskLoad: 1000}, popularityClass: 10}, 1)
 	for range 400 {
 		added := replicaUsage{nodeUsage: nodeUsage{count: 1, diskLoad: 1}}
-		a.endReservation(a.reserveNode(view, hardDisks, &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, math.MaxInt64), added, true)
+		a.endReservation(a.reserveNode(view, measureCapacities(view), &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, math.MaxInt64), added, true)
 	}
 	require.EqualValues(t, 100, a.used.nodes[1].count)
 }

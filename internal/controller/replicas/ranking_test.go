@@ -17,7 +17,7 @@ import (
 
 var hardDisk = model.Disk{Positioning: model.Service{Channels: 1, Shift: 0.008, ExpMean: 0.004}, SecondsPerByte: 1 / 196e6}
 
-var hardDisks = &fleetSummary{disk: hardDisk, diskBytesPerSecond: 1 / hardDisk.SecondsPerByte}
+var hardDisks = &fleetSummary{disk: hardDisk, savedDisk: hardDisk}
 
 // newLadder returns a video with five rungs, followed by audio.
 func newLadder(index int, length time.Duration) *video.Placement {

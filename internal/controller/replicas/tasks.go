@@ -153,7 +153,7 @@ func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion,
 func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool) error {
 	// The new and the replaced replica are estimated apart, since they will not share the reads.
 	added, previous, target := version.omitReplica(next.replaced).estimateUsage(ranked, next.target), *version, next.target
-	if target.Node = o.accounts.reserveNode(o.getView(), &o.fleet.Load().fleetSummary, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
+	if target.Node = o.accounts.reserveNode(o.getView(), o.fleet.Load().capacities, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
 		return nil
 	}
 	if isCharged {
