@@ -13,6 +13,19 @@ type SheddingPlan struct {
 	MaxBitrate float64 `cbor:",omitempty"`
 	// ProbeShare is the fraction of the ladders' streams that should be in a probe at any time.
 	ProbeShare float64 `cbor:",omitempty"`
+	// State returns in the gateways' reports, from which a new leader continues.
+	State SheddingState
+}
+
+// SheddingState is what the planner has learned over minutes.
+type SheddingState struct {
+	_ struct{} `cbor:",toarray"`
+	// Level is from 0, for no shedding, to 1, for the lowest rungs.
+	Level float64
+	// MeanBitrate is that of the ladders before Level rose above 0.
+	MeanBitrate float64
+	// Probes and Controls are moving sums of the reports.
+	Probes, Controls ProbeCounts
 }
 
 // SheddingReport is what a gateway observed since its previous report.
@@ -24,6 +37,8 @@ type SheddingReport struct {
 	LadderSeconds, LadderBits float64
 	// Probes were signaled to leave their rung. Controls were observed in the same way, without a signal.
 	Probes, Controls ProbeCounts
+	// PlannedState is that of the plan in force.
+	PlannedState SheddingState
 }
 
 // ProbeCounts counts the streams that were observed for ProbeDuration, and those of them that chose a lower rung.
