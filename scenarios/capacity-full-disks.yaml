@@ -1,3 +1,3 @@
-# capacity-library.yaml on disks that leave 5% of the stored bytes for replicas, beside the 5% that stay free.
+# capacity-library.yaml on disks that are 91% full, which left 5% of the stored bytes for replicas in v0.7.0.
 extends: capacity-library.yaml
 cluster: {fill: 0.907}

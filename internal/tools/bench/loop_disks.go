@@ -54,9 +54,10 @@ func newLoopDisks(s *scenario.Scenario, directory string) *loopDisks {
 		filled.Cluster.ExtraCopyFraction = replicaFraction
 		replicaFraction = max(replicaFraction, prediction.RankReplicas(&filled, generated).ExtraCopyFraction)
 	}
-	var storedBytes int64
+	var payloadBytes, overheadBytes int64
 	for _, member := range generated.Videos {
-		storedBytes += member.CountStoredBytes() + video.TotalFragments*int64(fileOverheadBytes+objectOverheadBytes*member.SegmentCount*len(member.Renditions))
+		payloadBytes += member.CountStoredBytes()
+		overheadBytes += video.TotalFragments * int64(fileOverheadBytes+objectOverheadBytes*member.SegmentCount*len(member.Renditions))
 	}
 	var names []string
 	var sizes []float64
@@ -70,7 +71,7 @@ func newLoopDisks(s *scenario.Scenario, directory string) *loopDisks {
 	slices.Sort(names)
 	disks := &loopDisks{directory: directory, fileSystem: s.Cluster.FileSystem, spaceBytes: map[string]int64{}}
 	disks.inodeCount = 1000 + inodesPerFragment*video.TotalFragments*len(generated.Videos)/len(names)
-	totalBytes := float64(storedBytes) * (1 + replicaFraction) * (1 + replica.SpareFraction) / (1 - reserveFraction)
+	totalBytes := (float64(overheadBytes) + (1+replicaFraction)*float64(payloadBytes)) * (1 + replica.SpareFraction) / (1 - reserveFraction)
 	for nodeIndex, fleetIndex := range orderFleet(s) {
 		disks.spaceBytes[names[nodeIndex]] = int64(totalBytes * sizes[fleetIndex] / sizeSum)
 	}
