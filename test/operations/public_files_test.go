@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 func formatMediaPlaylist(tags, segmentURI string) string {
@@ -121,10 +123,18 @@ func (f *fixture) testUnreferencedFiles(t *testing.T) {
 
 	f.cluster.Terminate("metadata-0")
 	f.cluster.Terminate("metadata-1")
-	require.Equal(t, http.StatusServiceUnavailable, f.callAPI(t, http.MethodGet, "/play-authorization", "", "X-Original-URI", plain+"poster1.jpg").status, "the file may have been hidden since")
+	authorize := func(path string) int {
+		return f.callAPI(t, http.MethodGet, "/play-authorization", "", "X-Original-URI", path).status
+	}
+	require.Eventually(t, func() bool { return authorize(plain+"poster1.jpg") == http.StatusNoContent }, time.Minute, 100*time.Millisecond, "the markers show no later hide")
+	require.GreaterOrEqual(t, authorize(marked+"stills/1.jpg"), http.StatusForbidden, "the file is hidden")
 	for name := range files {
 		if _, isUnreferenced := unreferencedFiles[name]; !isUnreferenced {
 			require.Equal(t, http.StatusOK, f.callAPI(t, http.MethodGet, plain+hls.EscapePath(name), "").status, "a stream needs no metadata for %s", name)
 		}
 	}
+	for _, name := range f.cluster.ListNames("storage")[:video.ParityFragments+1] {
+		f.cluster.Kill(name)
+	}
+	require.Equal(t, http.StatusServiceUnavailable, authorize(plain+"poster1.jpg"), "the file may have been hidden since")
 }
