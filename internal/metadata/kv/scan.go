@@ -17,21 +17,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// ListValues decodes every value under a prefix that holds few keys, at one revision.
-func ListValues[Value any](ctx context.Context, shard *Shard, prefix string) ([]Value, error) {
-	response, err := shard.Get(ctx, prefix, clientv3.WithPrefix())
-	if err != nil {
-		return nil, err
-	}
-	values := make([]Value, len(response.Kvs))
-	for index, entry := range response.Kvs {
-		if err := schema.DecodeValue(entry, &values[index]); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
-}
-
 // These gRPC headers of a RangeStream call allow a metadata member to do less work.
 // The whole range in order is also a valid answer.
 const (

@@ -26,8 +26,7 @@ func (r *Registry) GetFence(ctx context.Context) (cluster.Fence, error) {
 
 // GetNode returns the registration of name, or ErrNotFound.
 func (r *Registry) GetNode(ctx context.Context, name string) (cluster.Node, error) {
-	var node cluster.Node
-	revision, err := r.shard.ReadValue(ctx, schema.NodePrefix+name, &node)
+	node, revision, err := r.readRegistration(ctx, name)
 	if err == nil && revision == 0 {
 		err = fmt.Errorf("node %q: %w", name, kv.ErrNotFound)
 	}
@@ -118,8 +117,7 @@ func (r *Registry) updateNode(ctx context.Context, name string, edit func(contex
 	var node cluster.Node
 	key := schema.NodePrefix + name
 	err := r.videos.UpdateSettings(ctx, func(ctx context.Context) (*kv.Change, error) {
-		var stored cluster.Node
-		revision, err := r.shard.ReadValue(ctx, key, &stored)
+		stored, revision, err := r.readRegistration(ctx, name)
 		if err != nil {
 			return nil, err
 		}
@@ -165,5 +163,15 @@ func prepareNodeChange(name string, node *cluster.Node, previousRevision int64, 
 
 // ListNodes returns all registrations in name order.
 func (r *Registry) ListNodes(ctx context.Context) ([]cluster.Node, error) {
-	return kv.ListValues[cluster.Node](ctx, r.shard, schema.NodePrefix)
+	response, err := r.shard.Get(ctx, schema.NodePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]cluster.Node, len(response.Kvs))
+	for index, entry := range response.Kvs {
+		if nodes[index], err = r.decodeRegistration(ctx, entry); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
 }

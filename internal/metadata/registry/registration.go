@@ -44,10 +44,10 @@ func (r *Registry) selectRegisteredName(ctx context.Context, node cluster.Node) 
 	if node.ID == 0 {
 		return node.Name, nil
 	}
-	var holder cluster.Node
 	alias, retiredKey := fmt.Sprint(node.Name, "@", node.ID), formatRetiredNodeKey(node.ID)
 	stored, err := r.shard.ReadKeys(ctx, schema.NodePrefix+node.Name, schema.NodePrefix+alias, retiredKey)
-	if err := cmp.Or(err, stored.DecodeValue(schema.NodePrefix+node.Name, &holder)); err != nil {
+	holder, decodeErr := r.decodeRegistration(ctx, stored[schema.NodePrefix+node.Name])
+	if err := cmp.Or(err, decodeErr); err != nil {
 		return "", err
 	} else if stored[schema.NodePrefix+alias] != nil || stored[retiredKey] != nil && holder.Name != "" && holder.ID != node.ID {
 		return alias, nil
@@ -61,9 +61,9 @@ func (r *Registry) storeRegistration(ctx context.Context, node cluster.Node) (re
 	}
 	key, retiredKey := schema.NodePrefix+node.Name, formatRetiredNodeKey(node.ID)
 	err = r.shard.Update(ctx, func(ctx context.Context) (*kv.Change, error) {
-		var stored cluster.Node
 		state, err := r.ReadControlState(ctx, key, retiredKey, schema.RemovedNodePrefix+node.Name)
-		if err := cmp.Or(err, state.DecodeValue(key, &stored)); err != nil {
+		stored, decodeErr := r.decodeRegistration(ctx, state.Snapshot[key])
+		if err := cmp.Or(err, decodeErr); err != nil {
 			return nil, err
 		} else if state.Snapshot[schema.RestoreKey] != nil {
 			return nil, errRestoreIncomplete
@@ -72,7 +72,7 @@ func (r *Registry) storeRegistration(ctx context.Context, node cluster.Node) (re
 		claim := &kv.Change{}
 		// IDs only increase, so a higher one was assigned to this name in the lost part of the history.
 		hasLostHistory := state.isClosed || state.Snapshot[schema.RebuildKey] != nil
-		if stored.Name == "" || stored.Role == node.Role && (stored.ID < node.ID && hasLostHistory || stored.IsRetired && node.ID == 0) {
+		if stored.Name == "" || stored.Role != node.Role && isStandInOfUnknownRole(&stored) || stored.Role == node.Role && (stored.ID < node.ID && hasLostHistory || stored.IsRetired && node.ID == 0) {
 			if registered = (cluster.Node{Name: node.Name, Role: node.Role}); node.Role == cluster.RoleStorage {
 				registered.ID = node.ID
 				if claim, err = r.prepareStorageRegistration(ctx, &registered, &state); err != nil {
