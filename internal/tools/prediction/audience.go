@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
@@ -19,6 +21,8 @@ type run struct {
 	rendition, firstSegment int
 	// requestSeconds has the time of each request, from the preceding start or seek.
 	requestSeconds []float64
+	// switches has a gateway's forecast at each request for a rung of a ladder.
+	switches []selection.SwitchForecast
 }
 
 // sampledSession has the runs of one viewer. originShare of its video's requests miss the CDN.
@@ -69,8 +73,10 @@ func sampleAudience(s *scenario.Scenario, cdnHitRatio float64) *audienceSample {
 	random := rand.New(rand.NewPCG(s.Seed, 0))
 	generator := *sample.Workload
 	generator.Population, generator.ArrivalRate = 0, sampledSessionCount
-	for _, session := range generator.ListSessions(workload.Shard{Count: 1}, time.Second) {
+	var switches selection.SwitchModel
+	for index, session := range generator.ListSessions(workload.Shard{Count: 1}, time.Second) {
 		sampled := sampledSession{session.Video, listRuns(s, session, random), sample.originShares[session.Video]}
+		sampled.forecastSwitches(&switches, uint32(2*index+1))
 		sample.sessions = append(sample.sessions, sampled)
 		for _, span := range session.Spans {
 			sample.watchSeconds += span.Watch.Seconds()
@@ -83,6 +89,19 @@ func sampleAudience(s *scenario.Scenario, cdnHitRatio float64) *audienceSample {
 		}
 	}
 	return sample
+}
+
+// forecastSwitches teaches the model the session's requests, as a gateway does.
+func (s *sampledSession) forecastSwitches(switches *selection.SwitchModel, readerID uint32) {
+	rungCount := len(s.video.Renditions) - 1 // The last rendition of a ladder is its audio.
+	for index := range s.runs {
+		requested := &s.runs[index]
+		for offset := 0; requested.rendition < rungCount && offset < len(requested.requestSeconds); offset++ {
+			requested.switches = append(requested.switches, switches.RecordRequest(selection.RungRequest{
+				ReaderID: readerID, Class: model.RunClass{Count: uint8(rungCount), Rank: uint8(requested.rendition)}, Position: requested.firstSegment + offset, IsStarting: true,
+			}))
+		}
+	}
 }
 
 // listRuns plays a session with instant responses. Its first run is that of the first video segment.

@@ -8,6 +8,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
@@ -18,13 +19,17 @@ const (
 	savedSeekFraction = 0.6
 	// usableFraction of the disk time is left by hedges, truncated windows, imbalance and admission's reserve.
 	usableFraction = 0.92
-	// manifestOperations read a cold video's header and manifest.
-	manifestOperations = 2
+	// manifestOperations read a cold video's manifest.
+	manifestOperations = 1
 	leaveProbability   = 0.04
 	// idleSeconds is how long a node holds the rest of an abandoned window.
 	idleSeconds = 6
 	// manifestSeconds is how long a start keeps its video's manifest in memory.
 	manifestSeconds = 200
+	// The end of a run affects no window that begins forecastSegmentCount segments earlier.
+	forecastSegmentCount = 32
+	// maxArenaFraction of a disk, from the outside, can hold replicas.
+	maxArenaFraction = 0.5
 	// maxViewersPerDisk bounds the result for a catalog that fits in the caches.
 	maxViewersPerDisk = 20_000.0
 )
@@ -34,8 +39,8 @@ type usage struct {
 	operationCount, diskBytes float64
 	// heldByteSeconds is the integral of the memory that windows occupy.
 	heldByteSeconds float64
-	// Of the delivered bytes, cachedBytes come from memory or flash, and replicaBytes from replicas on disks.
-	cachedBytes, replicaBytes float64
+	// Of the delivered bytes, cachedBytes come from memory or flash, replicaBytes from replicas on disks, and fragmentBytes from fragments.
+	cachedBytes, replicaBytes, fragmentBytes float64
 }
 
 func (u *usage) addScaled(other usage, factor float64) {
@@ -44,6 +49,7 @@ func (u *usage) addScaled(other usage, factor float64) {
 	u.heldByteSeconds += factor * other.heldByteSeconds
 	u.cachedBytes += factor * other.cachedBytes
 	u.replicaBytes += factor * other.replicaBytes
+	u.fragmentBytes += factor * other.fragmentBytes
 }
 
 // readModel cuts the runs of an audience into windows, by the gateways' rule.
@@ -83,16 +89,22 @@ func (m *readModel) findReplica(source *workload.Video, rendition, segment int) 
 }
 
 // readRun returns the cost of a run that misses the memory caches.
-func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, requested run, isTentative bool) (used usage) {
+func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, requested run) (used usage) {
 	segmentBytes, times := source.Renditions[requested.rendition].SegmentBytes, requested.requestSeconds
 	for offset := 0; offset < len(times); {
 		stored, remainingCount := m.findReplica(source, requested.rendition, requested.firstSegment+offset)
-		length := selection.ComputeWindowLength(disk, selection.Run{Offsets: m.getOffsets(segmentBytes, remainingCount), IsReplica: stored != nil, IsTentative: isTentative && offset == 0})
+		next := selection.Run{IsReplica: stored != nil}
+		if requested.switches != nil {
+			next.Switches, remainingCount = requested.switches[offset], min(remainingCount, forecastSegmentCount)
+		}
+		next.Offsets = m.getOffsets(segmentBytes, remainingCount)
+		length := selection.ComputeWindowLength(disk, next)
 		deliveredBytes := float64(segmentBytes * min(length, len(times)-offset))
 		first := offset
 		switch offset += length; {
 		case stored == nil:
 			used.operationCount += video.DataFragments
+			used.fragmentBytes += deliveredBytes
 		case stored.isCached:
 			used.cachedBytes += deliveredBytes
 			continue
@@ -119,13 +131,22 @@ func (m *readModel) computeUsage(disk selection.BlockReport, residence float64) 
 		coldShare := math.Exp(-manifestSeconds * m.sample.ArrivalRate * source.StartShare / source.Weight)
 		// A start reaches the cluster even if a CDN has all its segments.
 		total.addScaled(usage{operationCount: manifestOperations}, coldShare/m.sample.watchSeconds)
-		for index, requested := range session.runs {
-			used, missRatio := m.readRun(disk, source, requested, index == 0 && source.IsLadder()), m.demand.getMissRatio(source, requested.rendition, residence)
+		for _, requested := range session.runs {
+			used, missRatio := m.readRun(disk, source, requested), m.demand.getMissRatio(source, requested.rendition, residence)
 			total.addScaled(used, weight*missRatio)
 			total.cachedBytes += weight * (1 - missRatio) * float64(len(requested.requestSeconds)*source.Renditions[requested.rendition].SegmentBytes)
 		}
 	}
 	return total
+}
+
+// applyZones returns the mean disk of reads of which replicaShare are on the outer cylinders, and the others further in.
+func applyZones(disk model.Disk, s *scenario.Scenario, group scenario.ServerGroup, replicaShare float64) model.Disk {
+	arenaFraction, ratio := min(maxArenaFraction, s.Cluster.Fill*s.Cluster.ExtraCopyFraction), group.InnerRateRatio
+	getSlowdown := func(address float64) float64 { return (1 + ratio) / 2 / math.Sqrt(1-address*(1-ratio*ratio)) }
+	disk.SecondsPerByte *= replicaShare*getSlowdown(arenaFraction/2) + (1-replicaShare)*getSlowdown((1+arenaFraction)/2)
+	disk.Positioning.Shift -= replicaShare * (1 - math.Sqrt(arenaFraction)) * (1 - savedSeekFraction) * group.Seek.Seconds()
+	return disk
 }
 
 // countViewers returns the viewers that the fleet's disks carry, and what all of them use in a second.
@@ -137,6 +158,9 @@ func (m *readModel) countViewers(s *scenario.Scenario, sizeFactor, residence flo
 			Positioning: time.Duration(disk.Positioning.Mean() * float64(time.Second)), SecondsPerByte: disk.SecondsPerByte,
 			WindowLimits: selection.WindowLimits{SizeFactor: sizeFactor, LeaveProbability: leaveProbability},
 		}, residence)
+		if group.InnerRateRatio > 0 && s.Cluster.Fill > 0 {
+			disk = applyZones(disk, s, group, used.replicaBytes/max(used.replicaBytes+used.fragmentBytes, 1))
+		}
 		seconds := disk.ComputeTime(used.operationCount, used.diskBytes)
 		if group.LimitOperationsPerSecond > 0 {
 			seconds = max(seconds, used.operationCount/group.LimitOperationsPerSecond)
