@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/shedding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -52,6 +53,7 @@ type Server struct {
 	streams   *deadline.Table
 	demand    *demand.Tracker
 	admission *admission.Controller
+	shedder   *shedding.Shedder
 	metrics   *metrics
 	report    reportBuilder
 	switches  selection.SwitchModel
@@ -71,6 +73,7 @@ func NewServer(config Config) *Server {
 		Now:            time.Now,
 		DrawUniform:    rand.Float64,
 	})
+	s.shedder = shedding.NewShedder(time.Now, rand.Float64)
 	s.mpdMemory = references.NewMemory(config.MPDMemoryBytes)
 	s.metrics = newMetrics(s)
 	return s
@@ -79,4 +82,5 @@ func NewServer(config Config) *Server {
 // SetPlan applies the controller's plan to admission.
 func (s *Server) SetPlan(plan *model.Plan) {
 	s.admission.SetPlan(plan)
+	s.shedder.SetPlan(plan)
 }
