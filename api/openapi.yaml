@@ -56,10 +56,69 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteVideo
-      summary: Delete a video
+      summary: Take a video down, and move it to the trash
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IdempotencyChallenge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
         "204": {description: The video does not exist any more.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/undelete:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    post:
+      operationId: undeleteVideo
+      summary: Undo a delete; 409 if the ID is in use, 404 if the trash lacks it
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
+        - {name: version, in: query, description: "The version of an earlier delete of the ID. By default, the last delete is undone.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/trash:
+    get:
+      operationId: listTrash
+      summary: List the deletes that can be undone
+      parameters:
+        - {name: after, in: query, description: The cursor of the previous page., schema: {type: string}, allowEmptyValue: true}
+        - {name: id, in: query, schema: {type: string}}
+        - {name: deleted_by, in: query, description: The name of an API token., schema: {type: string}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, schema: {type: string, format: date-time}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: One page. The deletes of one ID are adjacent.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TrashList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/trash/{id}:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    delete:
+      operationId: eraseVideo
+      summary: Destroy the versions of an ID that are in the trash
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      responses:
+        "200":
+          description: What was destroyed, which is nothing if the trash lacks the ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Purge"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: Read the log of writes; 410 if entries after the cursor may be lost
+      parameters:
+        - {name: after, in: query, description: "The cursor of an earlier page, or now. By default, the page starts at the oldest entry.", schema: {type: string}, allowEmptyValue: true}
+        - {name: id, in: query, schema: {type: string}}
+        - {name: operation, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Operation"}}}
+        - {name: token, in: query, description: The name of an API token., schema: {type: string}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: One page, in commit order for each ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangeList"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/videos/{id}/link:
@@ -678,7 +737,7 @@ components:
     Problem:
       description: >-
         400 invalid, unknown or repeated parameter or field, 401 missing or wrong token, 403 missing scope, invalid or expired path, hidden file or injection not allowed,
-        404 not found, 408 stalled upload, 409 wrong state, 412 precondition failed, 413 too large, 415 unsupported format,
+        404 not found, 408 stalled upload, 409 wrong state, 410 expired cursor, 412 precondition failed, 413 too large, 415 unsupported format,
         416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
@@ -747,6 +806,47 @@ components:
           items: {type: object, properties: {video_id: {type: string}, retained_count: {type: integer}, retained_bytes: {type: integer, format: int64}}}
         retained_count: {type: integer}
         retained_bytes: {type: integer, format: int64}
+        trash_count: {type: integer, description: "The versions of deleted videos, which the other fields omit."}
+        trash_bytes: {type: integer, format: int64}
+    Operation: {type: string, enum: [upload, rollback, adopt, availability, public_files, delete, undelete, purge, erase, expire, unknown]}
+    Change:
+      type: object
+      required: [id, operation, time]
+      properties:
+        id: {type: string}
+        operation: {$ref: "#/components/schemas/Operation"}
+        time: {type: string, format: date-time}
+        version: {type: string, description: "The version that the write has made current, changed or removed."}
+        token: {type: string, description: The name of the API token. The cluster's own writes have none.}
+        address: {type: string, description: "The origin of the request, after any X-Forwarded-For."}
+    ChangeList:
+      type: object
+      required: [changes, cursor, has_more]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        cursor: {type: string, description: Continues after this page.}
+        has_more: {type: boolean, description: "False at the end of the log. With a filter, a page may be empty before that."}
+    DeletedVideo:
+      description: A delete that can be undone, with the version that was current.
+      type: object
+      required: [id, version, size, sha256, duration_seconds, deleted_at, expires_at]
+      properties:
+        id: {type: string}
+        version: {type: string}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        duration_seconds: {type: number}
+        deleted_at: {type: string, format: date-time}
+        deleted_by: {type: string, description: The name of the API token.}
+        address: {type: string}
+        expires_at: {type: string, format: date-time, description: When it is erased.}
+    TrashList:
+      type: object
+      required: [videos, retention_seconds]
+      properties:
+        videos: {type: array, items: {$ref: "#/components/schemas/DeletedVideo"}}
+        cursor: {type: string, description: Continues after this page. The last has none.}
+        retention_seconds: {type: number, description: How long the gateway's deletes can be undone.}
     Purge:
       type: object
       properties:

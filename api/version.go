@@ -40,6 +40,9 @@ type RetainedVideo struct {
 type RetentionReport struct {
 	Videos []RetainedVideo `json:"videos"`
 	RetainedSpace
+	// TrashCount and TrashBytes are the same for the versions of deleted videos, which the other fields omit.
+	TrashCount int   `json:"trash_count"`
+	TrashBytes int64 `json:"trash_bytes"`
 }
 
 // Purge is the result of purging retained versions.

@@ -33,7 +33,10 @@ type commandLine struct {
 	Search    cli.SearchCommand    `cmd:"" group:"Videos" help:"Find the videos whose IDs contain some words."`
 	Info      cli.InfoCommand      `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
 	Link      cli.LinkCommand      `cmd:"" group:"Videos" help:"Print a signed URL of a video's playlist, MP4 file or poster."`
-	Delete    cli.DeleteCommand    `cmd:"" group:"Videos" help:"Delete videos."`
+	Delete    cli.DeleteCommand    `cmd:"" group:"Videos" help:"Take videos down, and move them to the trash."`
+	Undelete  cli.UndeleteCommand  `cmd:"" group:"Videos" help:"Restore deleted videos, by ID or by token and time."`
+	Trash     cli.TrashCommand     `cmd:"" group:"Videos" help:"List or erase deleted videos."`
+	Changes   cli.ChangesCommand   `cmd:"" group:"Videos" help:"Print the log of writes, with their times and tokens."`
 	Versions  cli.VersionsCommand  `cmd:"" group:"Videos" help:"List the versions that uploads have replaced, and the space that they hold."`
 	Rollback  cli.RollbackCommand  `cmd:"" group:"Videos" help:"Make a replaced version of a video current again."`
 	Purge     cli.PurgeCommand     `cmd:"" group:"Videos" help:"Remove replaced versions of a video, which ends their streams."`

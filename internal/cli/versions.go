@@ -49,7 +49,9 @@ func (c *VersionsCommand) printRetention(ctx context.Context, connection *client
 		for _, entry := range report.Videos {
 			output.AddRow(entry.VideoID, entry.RetainedCount, command.FormatBytes(entry.RetainedBytes))
 		}
-		output.AddRow(formatRetainedSpace(report.RetainedSpace))
+		if output.AddRow(formatRetainedSpace(report.RetainedSpace)); report.TrashCount > 0 {
+			output.AddRow(fmt.Sprintf("%d in the trash, holding %s", report.TrashCount, command.FormatBytes(report.TrashBytes)))
+		}
 	})
 }
 

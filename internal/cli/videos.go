@@ -141,23 +141,41 @@ func formatCopyKind(isExtra bool) string {
 // DeleteCommand is `vodstore delete`.
 type DeleteCommand struct {
 	IDs                []string `arg:"" name:"id" help:"Video IDs."`
+	Erase              bool     `env:"-" help:"Also destroy the IDs' versions in the trash, so that the delete cannot be undone."`
 	command.Connection `embed:""`
 }
 
-// Run deletes each video, continuing after one that cannot be deleted. It prints them in the given order.
+// Run deletes each video, continuing after one that cannot be deleted.
 func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) error {
+	return writeEachVideo(ctx, &c.Connection, c.IDs, "deleted", func(id string) error {
+		err := deleteVideo(ctx, connection, id)
+		if !c.Erase || err != nil && !command.WasDeleted(err) {
+			return err
+		}
+		purge, eraseErr := connection.EraseVideo(ctx, id)
+		if eraseErr != nil {
+			return fmt.Errorf("video %q is deleted, but not erased: %w", id, eraseErr)
+		} else if purge.PurgedCount > 0 {
+			return nil
+		}
+		return err
+	})
+}
+
+// writeEachVideo calls write concurrently, continues after a failure, and prints action for the others in the order of allIDs.
+func writeEachVideo(ctx context.Context, output *command.Connection, allIDs []string, action string, write func(id string) error) error {
 	const concurrency = 16
 	var failures []error
-	for ids := range slices.Chunk(c.IDs, concurrency) {
+	for ids := range slices.Chunk(allIDs, concurrency) {
 		results := make([]error, len(ids))
 		var group sync.WaitGroup
 		for index, id := range ids {
-			group.Go(func() { results[index] = deleteVideo(ctx, connection, id) })
+			group.Go(func() { results[index] = write(id) })
 		}
 		group.Wait()
 		for index, id := range ids {
 			if results[index] == nil {
-				results[index] = c.PrintAction("id", id, "deleted")
+				results[index] = output.PrintAction("id", id, action)
 			}
 		}
 		failures = append(failures, results...)

@@ -56,7 +56,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
-		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{},
+		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -168,5 +168,10 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("undrainNode", http.StatusNoContent, "", "")
 	call("deleteVideo", http.StatusNoContent, "", "")
 	call("getVideo", http.StatusNotFound, "", "")
+	call("listTrash", http.StatusOK, "?id=openapi", "")
+	call("listChanges", http.StatusOK, "?operation=delete&operation=upload", "")
+	call("listChanges", http.StatusBadRequest, "?after=0", "")
+	call("eraseVideo", http.StatusOK, "", "")
+	call("undeleteVideo", http.StatusNotFound, "", "")
 	require.Empty(t, slices.Collect(maps.Keys(uncalled)))
 }

@@ -66,6 +66,7 @@ type Collector struct {
 type shardState struct {
 	pendingCount atomic.Int64
 	isSuspended  atomic.Bool
+	trash        atomic.Pointer[TrashTotals]
 }
 
 // New returns a Collector that does nothing until Run.

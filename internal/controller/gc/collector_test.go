@@ -180,7 +180,7 @@ func TestNothingIsDeletedOrExpiredWhileDeletionIsSuspended(t *testing.T) {
 	}, func(f *fixture) {
 		require.False(f, f.isDeletedAfter(retention+collectionTime, deleted))
 		replacedCount := 0
-		require.NoError(f, f.catalog.ScanReplaced(f.Context(), 0, func(*video.Record) error {
+		require.NoError(f, f.catalog.ScanReplaced(f.Context(), 0, func(*video.Record, bool) error {
 			replacedCount++
 			return nil
 		}))

@@ -63,8 +63,11 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	// An expiry whose markers fail makes its video unavailable, so none is begun without a quorum or after a failure.
 	checkQuorum := sync.OnceValue(func() error { return c.config.Catalog.CheckMarkerQuorum(ctx) })
 	var hasFailedMarkers atomic.Bool
-	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
-		entryCount++
+	var trash TrashTotals
+	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record, isTrashed bool) error {
+		if entryCount++; isTrashed {
+			trash.VersionCount, trash.StoredBytes = trash.VersionCount+1, trash.StoredBytes+video.TotalFragments*record.FragmentBytes
+		}
 		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
 			updates.Go(func() error {
 				if err := checkQuorum(); err != nil || hasFailedMarkers.Load() {
@@ -81,6 +84,9 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		}
 		return nil
 	})
+	if replacedErr == nil {
+		c.shards[shardIndex].trash.Store(&trash)
+	}
 	var auditedAt time.Time
 	var auditErr, tombstonesErr, requestsErr error
 	if includesTombstones {
@@ -117,4 +123,22 @@ func (c *Collector) getOldestAuditTime(ctx context.Context, shardIndex int, now 
 		auditedAt = now
 	}
 	return auditedAt, err
+}
+
+// TrashTotals describes the versions of deleted videos.
+type TrashTotals struct {
+	VersionCount int
+	StoredBytes  int64
+}
+
+// GetTrashTotals returns those of the last pass of the expiry. They are unknown until every shard has had one.
+func (c *Collector) GetTrashTotals() (totals TrashTotals, isKnown bool) {
+	for index := range c.shards {
+		trash := c.shards[index].trash.Load()
+		if trash == nil {
+			return TrashTotals{}, false
+		}
+		totals.VersionCount, totals.StoredBytes = totals.VersionCount+trash.VersionCount, totals.StoredBytes+trash.StoredBytes
+	}
+	return totals, true
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/secrets"
 	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -22,16 +23,20 @@ var patternsByScope = map[credentials.Scope][]string{
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "/v1/videos/{id}/source"},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "/v1/videos/{id}/source", "/v1/changes"},
 	credentials.ScopeDelete: {
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "DELETE /v1/videos/{id}",
-		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions",
+		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes",
+	},
+	credentials.ScopeErase: {
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}",
+		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions", "/v1/trash", "/v1/trash/{id}", "/v1/changes",
 	},
 	credentials.ScopeOperate: {
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
 		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
-		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/view-counts",
+		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/view-counts", "/v1/trash", "/v1/changes",
 	},
 }
 
@@ -65,6 +70,9 @@ func (s *Server) getCaller(request *http.Request) principal {
 func (s *Server) findPrincipal(authorization string) (caller principal, found bool) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	holder, found := s.Secrets.Load().FindHolder(strings.TrimSpace(token))
+	if s.Catalog.GetTrashRetention() == 0 && slices.Contains(holder.Scopes, credentials.ScopeDelete) { // A delete erases too.
+		holder.Scopes = append(slices.Clip(holder.Scopes), credentials.ScopeErase)
+	}
 	return principal(holder), found && strings.EqualFold(scheme, "Bearer")
 }
 
@@ -106,7 +114,7 @@ func (s *Server) authorizeAPI(mux *http.ServeMux) http.Handler {
 		if isWrite {
 			audited := &auditedWriter{ResponseWriter: writer, logger: s.Node.Logger, tokenName: caller.Name, videoID: s.findVideoID(request), request: request}
 			defer audited.logOnce(0) // The handler aborted without a response.
-			writer = audited
+			writer, request = audited, request.WithContext(catalog.WithActor(request.Context(), findActor(request, caller)))
 		}
 		_, pattern := mux.Handler(request)
 		if pattern != "" && !caller.isAllowed(pattern) {

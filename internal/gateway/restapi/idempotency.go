@@ -1,7 +1,6 @@
 package restapi
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -102,23 +101,23 @@ func (s *Server) serveOnce(writer http.ResponseWriter, request *http.Request, id
 	if err := earlier.CheckSameBody(id, isUpload, attempt.GetBodyDigest()); err != nil {
 		return err
 	}
-	return s.writeEarlierResult(ctx, writer, id, status, earlier)
+	return s.writeEarlierResult(writer, request, id, status, earlier)
 }
 
-func (s *Server) writeEarlierResult(ctx context.Context, writer http.ResponseWriter, id string, status int, earlier *service.EarlierResult) error {
+func (s *Server) writeEarlierResult(writer http.ResponseWriter, request *http.Request, id string, status int, earlier *service.EarlierResult) error {
 	switch {
 	case earlier.Body != nil:
 		return httpio.WriteJSON(writer, status, earlier.Body)
 	case earlier.Purge != nil:
 		return writePurge(writer, id, earlier.Purge)
 	case earlier.Current != nil:
-		record, err := s.Videos.DescribeEarlierVideo(ctx, id, earlier)
+		record, err := s.Videos.DescribeEarlierVideo(request.Context(), id, earlier)
 		if err != nil {
 			return err
 		} else if status == http.StatusCreated {
 			writer.Header().Set("Location", "/v1/videos/"+id)
 		}
-		return writeRecord(writer, status, record)
+		return writeRecord(writer, status, s.getCaller(request).redactRecord(record))
 	}
 	writer.WriteHeader(status)
 	return nil

@@ -115,7 +115,7 @@ func writePurge(writer http.ResponseWriter, id string, purge *catalog.Purge) err
 	return httpio.WriteJSON(writer, http.StatusOK, api.Purge{VideoID: id, PurgedCount: purge.Count, FreedBytes: video.TotalFragments * purge.FragmentBytes})
 }
 
-// getRetention scans the retained records only: those of the videos replaced within a stream's lifetime.
+// getRetention scans the retained records only: those of recent overwrites and deletes.
 func (s *Server) getRetention(writer http.ResponseWriter, request *http.Request) error {
 	limit, err := httpio.ParseListLimit(request)
 	if err != nil {
@@ -129,7 +129,11 @@ func (s *Server) getRetention(writer http.ResponseWriter, request *http.Request)
 		report.Videos = report.Videos[:min(limit, len(report.Videos))]
 	}
 	previousID := ""
-	addRecord := func(record *video.Record) error {
+	addRecord := func(record *video.Record, isTrashed bool) error {
+		if isTrashed {
+			report.TrashCount, report.TrashBytes = report.TrashCount+1, report.TrashBytes+service.MeasureStoredBytes(record)
+			return nil
+		}
 		if record.ID != previousID { // The records of one video are adjacent.
 			if previousID = record.ID; len(report.Videos) == 2*limit {
 				keepLargest()

@@ -87,6 +87,11 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"POST /v1/videos/{id}/hidden-files":                s.writeVideoOnce(http.StatusOK, s.limitBodyMemory(maxPatternsBodyBytes, withPrecondition(s.postHiddenFiles))),
 		"PUT /v1/videos/{id}/public-files":                 s.writeVideoOnce(http.StatusNoContent, s.limitBodyMemory(maxPatternsBodyBytes, withPrecondition(s.putPublicFiles))),
 
+		"GET /v1/changes":               s.listChanges,
+		"GET /v1/trash":                 s.listTrash,
+		"DELETE /v1/trash/{id}":         s.writeVideoOnce(http.StatusOK, withVideoID(s.eraseVideo)),
+		"POST /v1/videos/{id}/undelete": s.writeVideoOnce(http.StatusOK, withVideoID(s.undeleteVideo)),
+
 		"GET /v1/videos/{id}/tracks":           withVideoID(s.listTracks),
 		"PUT /v1/videos/{id}/tracks/{name}":    s.writeVideoOnce(http.StatusOK, withPrecondition(s.editTrack)),
 		"PATCH /v1/videos/{id}/tracks/{name}":  s.writeVideoOnce(http.StatusOK, withPrecondition(s.editTrack)),

@@ -12,7 +12,9 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 var statusByError = []struct {
@@ -21,6 +23,10 @@ var statusByError = []struct {
 }{
 	{catalog.ErrRepeated, http.StatusConflict},
 	{catalog.ErrOutcomeUnknown, http.StatusConflict},
+	{catalog.ErrUpgradeIncomplete, http.StatusConflict},
+	{videostate.ErrIDInUse, http.StatusConflict},
+	{changelog.ErrCursorExpired, http.StatusGone},
+	{changelog.ErrInvalidCursor, http.StatusBadRequest},
 	{media.ErrUnsupported, http.StatusUnsupportedMediaType},
 	{dash.ErrNoMPD, http.StatusNotFound},
 	{media.ErrInvalid, http.StatusUnprocessableEntity},

@@ -22,6 +22,9 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 // SetTrashRetention makes deletes keep the versions for retention, once all nodes support that. Call it before any write.
 func (c *Catalog) SetTrashRetention(retention time.Duration) { c.trashRetention = retention }
 
+// GetTrashRetention returns the argument of SetTrashRetention, or 0.
+func (c *Catalog) GetTrashRetention() time.Duration { return c.trashRetention }
+
 // DeleteVideoIf takes all versions down, and then removes the premiere and, without a trash, the retained versions.
 // It returns ErrNotFound if there is no current version, after it has finished an interrupted delete.
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {

@@ -97,19 +97,41 @@ func (c *Catalog) ScanUploads(ctx context.Context, shardIndex int, visit func(vi
 	})
 }
 
-// ScanReplaced visits the records of a shard's replaced versions. The argument is reused.
-func (c *Catalog) ScanReplaced(ctx context.Context, shardIndex int, visit func(*video.Record) error) error {
-	var record video.Record
-	return c.shards[shardIndex].Scan(ctx, schema.ReplacedPrefix, func(entry *mvccpb.KeyValue) error {
-		if err := schema.DecodeRecord(entry, &record); err != nil {
-			return err
+// ScanReplaced visits the records of a shard's replaced and deleted versions. Those of one ID are adjacent.
+func (c *Catalog) ScanReplaced(ctx context.Context, shardIndex int, visit func(record *video.Record, isTrashed bool) error) error {
+	var group []*video.Record
+	visitGroup := func() (err error) {
+		isDeleted := map[int64]bool{}
+		for _, record := range group {
+			if !record.Deletion.IsZero() {
+				isDeleted[record.FirstCreatedAt.UnixNano()] = true
+			}
 		}
-		return visit(&record)
+		for ; len(group) > 0 && err == nil; group = group[1:] {
+			err = visit(group[0], isDeleted[group[0].FirstCreatedAt.UnixNano()])
+		}
+		return err
+	}
+	err := c.shards[shardIndex].Scan(ctx, schema.ReplacedPrefix, func(entry *mvccpb.KeyValue) (err error) {
+		record := &video.Record{}
+		if err := schema.DecodeRecord(entry, record); err != nil {
+			return err
+		} else if len(group) > 0 && group[0].ID != record.ID {
+			if err := visitGroup(); err != nil {
+				return err
+			}
+		}
+		group = append(group, record)
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return visitGroup()
 }
 
 // ScanPublishedReplaced is ScanReplaced for an answer to a client, which may be sent only if it returns nil.
-func (c *Catalog) ScanPublishedReplaced(ctx context.Context, shardIndex int, visit func(*video.Record) error) error {
+func (c *Catalog) ScanPublishedReplaced(ctx context.Context, shardIndex int, visit func(record *video.Record, isTrashed bool) error) error {
 	return c.shards[shardIndex].runPublishedRead(ctx, func(ctx context.Context) ([]kv.Range, error) {
 		return []kv.Range{kv.GetPrefixRange(schema.PendingPrefix)}, c.ScanReplaced(ctx, shardIndex, visit)
 	})

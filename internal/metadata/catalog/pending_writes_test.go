@@ -95,7 +95,7 @@ func TestNoAnswerRevealsAPendingWrite(t *testing.T) {
 			return getError(f.reader.FilterVideos(f.Context(), "", func(string, string) bool { return true }, catalog.FilterLimits{MatchCount: 10}))
 		},
 		"retention": func(f *pendingFixture) error {
-			return f.reader.ScanPublishedReplaced(f.Context(), 0, func(*video.Record) error { return nil })
+			return f.reader.ScanPublishedReplaced(f.Context(), 0, func(*video.Record, bool) error { return nil })
 		},
 		"collection": func(f *pendingFixture) error {
 			return getError(f.reader.ListRemovalMarkers(f.Context(), 0, []video.Reference{f.retained.Reference()}))

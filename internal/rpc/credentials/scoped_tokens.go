@@ -26,11 +26,12 @@ const (
 	ScopeUpload   Scope = "upload"
 	ScopeDownload Scope = "download"
 	ScopeDelete   Scope = "delete"
+	ScopeErase    Scope = "erase"
 	ScopeOperate  Scope = "operate"
 )
 
 // AllScopes lists the valid scopes.
-var AllScopes = []Scope{ScopeLinks, ScopeUpload, ScopeDownload, ScopeDelete, ScopeOperate}
+var AllScopes = []Scope{ScopeLinks, ScopeUpload, ScopeDownload, ScopeDelete, ScopeErase, ScopeOperate}
 
 // A line is: format version, name, SHA-256 of the token, scopes.
 var scopedTokenPattern = regexp.MustCompile(`^v1 ([\w.@-]{1,64}) ([0-9a-f]{64}) (\S+)$`)
