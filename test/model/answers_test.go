@@ -21,6 +21,7 @@ func (s *simulation) checkAllAnswers(gatewayIndex int) {
 		if c := s.newClient(step{videoID: id, number: gatewayIndex}); len(c.model.versions) > 0 || id == videoIDs[0] {
 			c.checkListing()
 			c.checkVersions()
+			c.checkTrash()
 			c.checkDenyList()
 			for index := range c.model.versions {
 				c.checkPlaybackPath(index)
@@ -28,6 +29,7 @@ func (s *simulation) checkAllAnswers(gatewayIndex int) {
 			}
 		}
 	}
+	s.newClient(step{videoID: videoIDs[0], number: gatewayIndex}).checkChangeLog()
 }
 
 // isAnswer accepts a refusal only during a recovery, or if a write or an expiry cannot store its markers.
@@ -100,6 +102,7 @@ func (c client) checkVersions() (current int, retained []int, isAnswered bool) {
 		c.checkPublicFiles(&record)
 		c.checkHomes(&record)
 		c.checkExtraCopies(&record)
+		c.checkAvailability(&record)
 	}
 	return current, retained, true
 }
@@ -135,7 +138,7 @@ func (c client) checkHomes(record *video.Record) {
 				home.Node == 0 && c.isOnLateNode(record.Version, home.Fragment)
 		})
 	})
-	if len(absent) > 0 && c.model.isRequired(record.Version) {
+	if len(absent) > 0 && c.model.holdsInEveryState(record.Version, versionState.isKept) {
 		c.reportViolation("absent home: v%d of video %s names %d copies that no disk has, such as %+v", c.model.findVersion(record.Version), record.ID, len(absent), absent[0])
 	}
 }
@@ -169,7 +172,7 @@ func (c client) checkPlaybackPath(index int) {
 			if state.versions[index].isRevoked {
 				return played == noVersion
 			}
-			return played == state.getCurrent()
+			return played == state.getCurrent() || played == noVersion && state.versions[index].mayLosePath
 		}, "the playback path of v%d plays v%d", index, played)
 	}
 }
@@ -187,19 +190,20 @@ func (c client) checkStream(index int) {
 	}
 	if isRemoved && !c.wasRefused[uploaded.Version] {
 		c.checkAnswer(func(state *videoState) bool { return !state.versions[index].isRequired() }, "streams of v%d are refused", index)
-		c.wasRefused[uploaded.Version] = true
+		c.wasRefused[uploaded.Version] = c.trashRetention == 0
 	} else if !isRemoved {
 		// A gateway that missed a takedown just before the loss of the catalog is cut off from it until the recovery ends.
 		mayBeCutOff := !c.wasRefused[uploaded.Version] && c.isRecoveryRecent()
 		isAllowed := func(state *videoState) bool {
-			return state.versions[index].role != roleAbsent || time.Since(state.versions[index].changedAt) <= takedownDelay
+			refusedAt := state.versions[index].getRefusalTime()
+			return refusedAt.IsZero() && state.versions[index].role != roleAbsent || time.Since(refusedAt) <= takedownDelay
 		}
 		c.checkAnswer(func(state *videoState) bool {
-			return isAllowed(state) || mayBeCutOff && !state.versions[index].changedAt.After(c.lostAt)
+			return isAllowed(state) || mayBeCutOff && !state.versions[index].getRefusalTime().After(c.lostAt)
 		}, "streams of v%d continue", index)
 		// This excludes no state, because the recovery may yet apply a takedown that failed long ago.
 		if len(c.model.states.selectStates(func(state *videoState) bool {
-			return isAllowed(state) || c.cutOffAt.Sub(state.versions[index].changedAt) <= takedownPollInterval
+			return isAllowed(state) || c.cutOffAt.Sub(state.versions[index].getRefusalTime()) <= takedownPollInterval
 		})) == 0 {
 			c.reportViolation("wrong answer: %s has missed the takedown of v%d of video %s, although it has polled since", c.Name, index, c.model.id)
 		}

@@ -52,6 +52,8 @@ type simulation struct {
 	trueTimeOffset time.Duration
 	wrongClock     atomic.Pointer[wrongClock]
 	isHookDown     atomic.Bool
+	trashRetention time.Duration
+	follower       changeFollower
 	// duringPause runs between the commit and the markers of a client's next write.
 	duringPause func()
 	isWriting   bool
@@ -73,9 +75,10 @@ type wrongClock struct {
 	skew     time.Duration
 }
 
-func startSimulation(t *testing.T, trueTimeOffset time.Duration) *simulation {
+func startSimulation(t *testing.T, trueTimeOffset, trashRetention time.Duration) *simulation {
 	s := &simulation{
 		t: t, startedAt: time.Now(), availableAt: time.Now(), store: memoryetcd.Start(t, 2), videos: map[string]*videoModel{}, trueTimeOffset: trueTimeOffset,
+		trashRetention: trashRetention,
 	}
 	s.wrongClock.Store(&wrongClock{})
 	s.observer.Store(s.store.Connect())

@@ -98,7 +98,7 @@ func (s *simulation) compareFilesWithRecords() (err error) {
 
 func (s *simulation) compareFilesWithRecord(uploaded *uploadedVersion) error {
 	var recorded []video.Copy
-	switch placement, err := s.gateways[0].catalog.GetVersion(s.t.Context(), uploaded.Reference()); {
+	switch placement, err := s.gateways[0].catalog.GetStoredVersion(s.t.Context(), uploaded.Reference()); {
 	case err == nil:
 		recorded = placement.ListCopies()
 	case !errors.Is(err, kv.ErrNotFound):

@@ -136,13 +136,15 @@ func (s *simulation) failNextWrite(isFatal bool) {
 }
 
 // pauseNextWrite returns the action that holds back the markers of a client's next write until
-// loseCatalog has run and, if enough nodes are up, the rebuild has ended. A third of the steps read first.
+// loseCatalog has run and, if enough nodes are up, the rebuild has ended. A third of the steps read first, and a third only the change log.
 func pauseNextWrite(loseCatalog func(client, step)) func(client, step) {
 	return func(c client, current step) {
 		c.duringPause = func() {
 			c.logEvent("the gateway is paused")
 			if current.number%3 == 1 {
 				c.checkAllAnswers(current.number / 3)
+			} else if current.number%3 == 2 {
+				c.readChangeLog()
 			}
 			loseCatalog(c, current)
 			c.waitAndCheck(maxPause, func() bool { return !c.availableAt.IsZero() })

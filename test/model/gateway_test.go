@@ -41,6 +41,7 @@ func (s *simulation) startGateways() {
 		var registered atomic.Pointer[[]cluster.Node]
 		g.clock = g.NewClusterClock(func(context.Context) []cluster.Node { return *registered.Load() })
 		g.catalog.SetClock(g.clock.Now)
+		g.catalog.SetTrashRetention(s.trashRetention)
 		markerWriter := markers.Attach(g.catalog, g.Client)
 		g.catalog.SetMarkerWriter(func(ctx context.Context, batch catalog.MarkerBatch) error {
 			s.applyPause(ctx)
@@ -77,10 +78,10 @@ func (key purgeHookServer) RoundTrip(request *http.Request) (*http.Response, err
 	}
 	model := s.videos[event.VideoID]
 	model.update(func() { model.purgeHookCalledAt = time.Now() })
-	if event.Event != catalog.EventFilesChanged {
+	if event.Event == catalog.EventVideoDeleted || event.Event == catalog.EventVersionPurged {
 		err := model.checkAnswer(func(state *videoState) bool {
 			index := slices.IndexFunc(model.versions, func(uploaded *uploadedVersion) bool { return uploaded.Version.String() == event.Version })
-			return !state.versions[index].isRequired()
+			return !state.versions[index].isRequired() || !state.versions[index].trashedAt.IsZero()
 		})
 		if err != nil {
 			s.reportViolation("wrong answer: the purge hook got %+v; %v", event, err)

@@ -37,18 +37,35 @@ type versionState struct {
 	changedAt time.Time
 	// patternsID identifies the public files; see formatPatterns.
 	patternsID int
-	// isRevoked means that the ID was deleted after the upload, which ends its playback path.
-	isRevoked bool
+	// isRevoked means that the video is deleted, which ends its playback path.
+	isRevoked   bool
+	isCommitted bool
+	// isWithdrawn is that of the video, while the version is current or the entry of its delete.
+	isWithdrawn bool
+	trashState
 }
 
 // isRequired reports whether the version must be served. An expired one may or may not be.
-func (s versionState) isRequired() bool {
-	return s.role == roleCurrent || s.role == roleRetained && time.Since(s.changedAt) < retention-clockError
+func (s versionState) isRequired() bool { return s.isKept() && !s.isTrashed }
+
+// isKept reports whether the version's files must be kept.
+func (s versionState) isKept() bool {
+	return s.role == roleCurrent || s.role == roleRetained && time.Since(s.changedAt) < s.getRetention()-clockError
+}
+
+// getRefusalTime returns since when the version must not be served, or the zero time.
+func (s versionState) getRefusalTime() time.Time {
+	if s.isTrashed {
+		return s.trashedAt
+	} else if s.role == roleAbsent {
+		return s.changedAt
+	}
+	return time.Time{}
 }
 
 func (s versionState) allowsPresence(isPresent bool) bool {
 	if isPresent {
-		return s.role != roleAbsent
+		return s.role != roleAbsent && !s.isTrashed
 	}
 	return !s.isRequired()
 }
@@ -79,6 +96,9 @@ func (s *videoState) setRole(index int, next role) {
 }
 
 func (s *videoState) makeCurrent(index int) {
+	if current := s.getCurrent(); current != noVersion {
+		s.versions[index].isWithdrawn = s.versions[current].isWithdrawn
+	}
 	s.setRole(s.getCurrent(), roleRetained)
 	s.setRole(index, roleCurrent)
 }
@@ -114,6 +134,8 @@ func (s videoState) String() string {
 	var parts []string
 	for index, version := range s.versions {
 		switch {
+		case version.role != roleAbsent && version.isTrashed:
+			parts = append(parts, fmt.Sprintf("v%d in the trash for %s, entry %t", index, time.Since(version.trashedAt), version.entryRetention > 0))
 		case version.role == roleCurrent:
 			parts = append(parts, fmt.Sprintf("v%d current, patterns %d", index, version.patternsID))
 		case version.role == roleRetained:
@@ -237,7 +259,7 @@ func (m *videoModel) mayHavePendingWrite(stoppedAt time.Time) (mayHave bool) {
 	m.update(func() {
 		for state := range m.states {
 			mayHave = mayHave || slices.ContainsFunc(state.versions[:], func(version versionState) bool {
-				return version.role == roleLeftOver || version.role == roleRetained && version.changedAt.Add(retention-2*clockError).Before(stoppedAt)
+				return version.role == roleLeftOver || version.role == roleRetained && version.changedAt.Add(version.getRetention()-2*clockError).Before(stoppedAt)
 			})
 		}
 		mayHave = mayHave || m.hasUnconfirmedWrite
@@ -245,11 +267,16 @@ func (m *videoModel) mayHavePendingWrite(stoppedAt time.Time) (mayHave bool) {
 	return mayHave
 }
 
-// isRequired reports whether version must be served in every possible state.
-func (m *videoModel) isRequired(version video.Version) (isRequired bool) {
+// holdsInEveryState reports whether the video has version, and condition holds for it in every possible state.
+func (m *videoModel) holdsInEveryState(version video.Version, condition func(versionState) bool) (holds bool) {
 	m.update(func() {
 		index := m.findVersion(version)
-		isRequired = index != noVersion && len(m.states.selectStates(func(state *videoState) bool { return !state.versions[index].isRequired() })) == 0
+		holds = index != noVersion && len(m.states.selectStates(func(state *videoState) bool { return !condition(state.versions[index]) })) == 0
 	})
-	return isRequired
+	return holds
+}
+
+// isRequired reports whether version must be served in every possible state.
+func (m *videoModel) isRequired(version video.Version) bool {
+	return m.holdsInEveryState(version, versionState.isRequired)
 }

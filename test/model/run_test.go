@@ -36,7 +36,11 @@ func runSchedule(t *testing.T, steps schedule) (violation, log string) {
 		if index := slices.IndexFunc(steps, func(current step) bool { return current.action == skewOperatorClock }); index >= 0 {
 			trueTimeOffset = -clockSkews[steps[index].number%len(clockSkews)]
 		}
-		s := startSimulation(t, trueTimeOffset)
+		var trashRetention time.Duration
+		if index := slices.IndexFunc(steps, func(current step) bool { return current.action == enableTrash }); index >= 0 {
+			trashRetention = max(retention, steps[index].getDuration())
+		}
+		s := startSimulation(t, trueTimeOffset, trashRetention)
 		time.Sleep(checkInterval)
 		for index := 0; index < len(steps) && s.getViolation() == ""; index++ {
 			s.logEvent("STEP %s", steps[index])
@@ -65,13 +69,17 @@ func checkSchedule(t *testing.T, steps schedule) {
 	t.Errorf("%s\n\nschedule:\n%s\nlog:\n%s", violation, steps, log)
 }
 
-func TestRandomSchedules(t *testing.T) {
+func TestRandomSchedules(t *testing.T) { checkRandomSchedules(t, generateSchedule) }
+
+func TestRandomSchedulesWithTrash(t *testing.T) { checkRandomSchedules(t, generateTrashSchedule) }
+
+func checkRandomSchedules(t *testing.T, generate func(seed int) schedule) {
 	// Unlike t.Parallel, this lets -failfast skip the remaining seeds.
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		group.Go(func() error {
-			t.Run(strconv.Itoa(seed), func(t *testing.T) { checkSchedule(t, generateSchedule(seed)) })
+			t.Run(strconv.Itoa(seed), func(t *testing.T) { checkSchedule(t, generate(seed)) })
 			return nil
 		})
 	}
@@ -92,4 +100,9 @@ func TestSavedSchedules(t *testing.T) {
 			checkSchedule(t, steps)
 		})
 	}
+}
+
+// In this schedule, over 27 nodes of the video's range lack the marker of an earlier removal.
+func TestPublishNeedsNoRangeOfAnEarlierRemoval(t *testing.T) {
+	checkSchedule(t, generateSchedule(2623))
 }

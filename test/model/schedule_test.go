@@ -22,8 +22,8 @@ type step struct {
 
 type schedule []step
 
-// skewOperatorClock takes effect before the cluster starts, wherever it stands.
-const skewOperatorClock = "skew-operator-clock"
+// These take effect before the cluster starts, wherever they stand. The number of enableTrash is the retention in seconds.
+const skewOperatorClock, enableTrash = "skew-operator-clock", "enable-trash"
 
 // actions do nothing where they do not apply, so every subsequence of a schedule is valid.
 var actions = map[string]func(client, step){
@@ -40,6 +40,10 @@ var actions = map[string]func(client, step){
 	"toggle-hide":           client.toggleHiddenFile,
 	"add-extra-copy":        client.addExtraCopy,
 	"publish-repeatedly":    client.publishFilesRepeatedly,
+	"undelete":              client.undeleteVideo,
+	"erase":                 client.eraseTrash,
+	"toggle-withdrawal":     client.toggleWithdrawal,
+	enableTrash:             func(client, step) {},
 
 	"stop-holders":    func(c client, _ step) { c.stopStorageNodes(c.listHolders()) },
 	"replace-holders": func(c client, _ step) { c.replaceNodes(c.listHolders()) },
@@ -124,9 +128,25 @@ var (
 		" stop-purge-hook delay-responses restart-controller rebuild-while-running lose-response interrupt-write wait wait wait")
 )
 
-// generateSchedule draws rounds that each lose the catalog: writes and faults before and after a
+// generateSchedule has no trash.
+func generateSchedule(seed int) schedule { return drawSchedule(seed, writeActions) }
+
+// generateTrashSchedule undeletes all videos before the end, which shows that the trash has kept them.
+func generateTrashSchedule(seed int) schedule {
+	steps := drawSchedule(seed, slices.Concat(writeActions, strings.Fields("delete delete delete delete undelete undelete undelete undelete erase toggle-withdrawal toggle-withdrawal")))
+	endIndex, convergence := len(steps)-1-len(videoIDs), steps[len(steps)-1]
+	steps = slices.Insert(steps[:endIndex], 0, step{enableTrash, videoIDs[0], []int{3600, 3600, 3600, 30}[seed%4]})
+	for _, action := range []string{"undelete", "delete", "erase"} {
+		for _, id := range videoIDs {
+			steps = append(steps, step{action, id, 0})
+		}
+	}
+	return append(steps, convergence)
+}
+
+// drawSchedule draws rounds that each lose the catalog: writes and faults before and after a
 // backup, the loss with some nodes down, and more of them before and after those nodes return.
-func generateSchedule(seed int) (steps schedule) {
+func drawSchedule(seed int, writeActions []string) (steps schedule) {
 	random := rand.New(rand.NewPCG(uint64(seed), 0))
 	addStep := func(choices ...string) {
 		// Most steps concern the first video, so that they interact.

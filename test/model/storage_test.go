@@ -214,7 +214,7 @@ func (f *fleet) pullCopy(node *storageNode, request *control.PullRequest) error 
 func (s *simulation) deleteFiles(node *storageNode, request *control.DeleteRequest) error {
 	for _, key := range request.Keys {
 		for _, id := range videoIDs {
-			placement, err := s.observer.Load().GetVersion(s.t.Context(), video.Reference{ID: id, Version: key.Version})
+			placement, err := s.observer.Load().GetStoredVersion(s.t.Context(), video.Reference{ID: id, Version: key.Version})
 			if err == nil && slices.ContainsFunc(placement.ListCopies(), video.Copy{Node: request.Node, Fragment: key.Fragment, ID: key.ID}.IsSameFile) {
 				s.reportViolation("deleted file: the record of video %s names %s on node %d", id, key, request.Node)
 			}
@@ -232,7 +232,7 @@ func (s *simulation) deleteFiles(node *storageNode, request *control.DeleteReque
 			continue
 		}
 		for _, model := range s.videos {
-			if model.isRequired(key.Version) && s.fleet.countFragments(key.Version) < requiredCount {
+			if model.holdsInEveryState(key.Version, versionState.isKept) && s.fleet.countFragments(key.Version) < requiredCount {
 				s.reportViolation("deleted file: %s had the last copy of %s, which video %s needs", node.Name, key, model.id)
 			}
 		}

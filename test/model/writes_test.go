@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 var hiddenFiles = [...]string{"thumbnails/0000.jpg", "thumbnails/0001.jpg", "thumbnails/0002.jpg"}
@@ -64,13 +67,21 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 	c.logEvent("%s: %s of %s: %v", c.Name, description, c.model.id, err)
 	switch {
 	case err == nil, c.ctx.Err() != nil:
-	case errors.Is(err, kv.ErrNotFound), errors.Is(err, video.ErrPreconditionFailed):
+	case errors.Is(err, kv.ErrNotFound), errors.Is(err, video.ErrPreconditionFailed), errors.Is(err, videostate.ErrIDInUse):
 		c.checkAnswer(isRejected, "the %s was rejected: %v", description, err)
 	case errors.Is(err, kv.ErrUnavailable) && (len(c.fleet.listNodes(false)) > video.ParityFragments || !c.lostAt.Before(sentAt)):
+	case errors.Is(err, catalog.ErrTooFewInRange) && needsRange(description) && len(c.fleet.listNodes(false))+len(c.fleet.removedNames) > maxMissedNodes:
 	default:
 		c.isAnswer(err)
 	}
 	return err == nil
+}
+
+// maxMissedNodes of a video's range may lack the marker of a takedown. Nodes that were declared lost count for a day.
+const maxMissedNodes = 27
+
+func needsRange(description string) bool {
+	return slices.Contains([]string{"delete", "purge", "availability"}, strings.Fields(description)[0])
 }
 
 func isNeverRejected(*videoState) bool { return false }
@@ -108,7 +119,7 @@ func (c client) uploadVersion(current step, precondition video.Precondition) {
 	isRejected := func(state *videoState) bool { return precondition.IfNoneMatch != "" && state.getCurrent() != noVersion }
 	mayBeAccepted := len(c.model.states.selectStates(isRejected)) < len(c.model.states)
 	uploaded.isAcknowledged = c.sendWrite(fmt.Sprintf("upload of v%d", index), func(state *videoState) {
-		state.makeCurrent(index)
+		state.addVersion(index)
 		state.versions[index].patternsID = patternsID
 	}, isRejected, func() error {
 		_, err := c.catalog.CommitUploadWithOptions(c.ctx, uploaded.Record, catalog.CommitOptions{
@@ -176,12 +187,17 @@ func (c client) deleteVideo(step) {
 	for state := range c.model.states {
 		index = state.getCurrent() // sendTakedown checks that every state has it.
 	}
-	c.sendTakedown("delete", index, func(state *videoState) { state.deleteVersions(versionCount) }, func() error {
+	send := func() error {
 		if err := c.catalog.DeleteVideo(c.ctx, c.model.id); !errors.Is(err, kv.ErrNotFound) {
 			return err
 		}
 		return nil // The API answers 204.
-	}, func(state *videoState) { state.interruptDelete(versionCount) })
+	}
+	if c.trashRetention > 0 {
+		c.sendTakedown("delete", index, func(state *videoState) { state.moveToTrash(c.trashRetention) }, send)
+	} else {
+		c.sendTakedown("delete", index, func(state *videoState) { state.deleteVersions(versionCount) }, send, func(state *videoState) { state.interruptDelete(versionCount) })
+	}
 }
 
 // drawPatternsID uses the time to differ from all earlier IDs.

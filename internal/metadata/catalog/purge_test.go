@@ -21,7 +21,7 @@ func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
 		require.NoError(t, catalogtest.Commit(ctx, client, record))
 		references = append(references, record.Reference())
 	}
-	_, firstRevision, err := client.ListRemovals(ctx, 0, 0)
+	_, firstRevision, err := client.ListRestrictions(ctx, 0, 0)
 	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
 
 	interruption := errors.New("interrupted after the first write")
@@ -31,8 +31,11 @@ func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
 	require.ErrorIs(t, err, kv.ErrNotFound)
 
 	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), kv.ErrNotFound)
-	removed, lastRevision, err := client.ListRemovals(ctx, 0, firstRevision)
+	removed, lastRevision, err := client.ListRestrictions(ctx, 0, firstRevision)
 	require.NoError(t, err)
-	require.ElementsMatch(t, references, removed)
+	require.Len(t, removed, len(references))
+	for _, reference := range references {
+		require.Contains(t, removed, catalog.Restriction{Reference: reference})
+	}
 	require.Less(t, lastRevision-firstRevision, int64(versionCount/5), "transactions")
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	removalSlotCount = 64
-	// maxRemovalRounds bounds the reads of one ListRemovals.
+	// maxRemovalRounds bounds the reads of one ListRestrictions.
 	maxRemovalRounds = 64
 )
 
@@ -40,17 +40,6 @@ func putRestriction(restriction Restriction) clientv3.Op {
 		slot = byte(xxh3.HashString(restriction.ID) % removalSlotCount)
 	}
 	return clientv3.OpPut(fmt.Sprintf("%s%02x", schema.RemovalPrefix, slot), schema.EncodeValue(restriction))
-}
-
-// ListRemovals is ListRestrictions for the versions that are gone.
-func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevision int64) (removed []video.Reference, revision int64, err error) {
-	restrictions, revision, err := c.ListRestrictions(ctx, shardIndex, afterRevision)
-	for _, restriction := range restrictions {
-		if restriction.Order == 0 {
-			removed = append(removed, restriction.Reference)
-		}
-	}
-	return removed, revision, err
 }
 
 // ListRestrictions returns those of a shard after afterRevision, and the

@@ -20,7 +20,7 @@ func TestUndecodableKeysStopNoTakedown(t *testing.T) {
 	catalogtest.PutRawValue(t, credentials, "invalid", "purge/0", "removal/x")
 	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
 	require.Equal(t, []string{catalog.EventVideoDeleted}, listDueEvents(ctx, t, client, time.Now().Add(time.Hour)))
-	_, _, err := client.ListRemovals(ctx, 0, 1)
+	_, _, err := client.ListRestrictions(ctx, 0, 1)
 	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
 
 	catalogtest.PutRawValue(t, credentials, "invalid", "deleted/other")
