@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/tools/bench/adaptation"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -71,7 +72,7 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 		}
 		current := &viewer{
 			Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere),
-			rung: session.Rung, intendedRung: session.Rung, adaptation: newAdaptation(session), linkDelay: session.TransferTime,
+			rung: session.Rung, intendedRung: session.Rung, adaptation: adaptation.NewPlayer(session), linkDelay: session.TransferTime,
 		}
 		current.random = rand.New(rand.NewPCG(uint64(index), uint64(session.Arrival)))
 		current.selectRandomGateway()

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"strconv"
 	"time"
 )
@@ -42,6 +43,18 @@ type responseHead struct {
 	finalPath  string // after redirects
 	cmsd       string
 	receivedAt time.Duration
+}
+
+var cmsdMaxBitrate = regexp.MustCompile(`;\s*mb=(\d+)`)
+
+// parseMaxBitrate returns the CMSD limit in bit/s, or 0.
+func (h responseHead) parseMaxBitrate() float64 {
+	match := cmsdMaxBitrate.FindStringSubmatch(h.cmsd)
+	if match == nil {
+		return 0
+	}
+	kbps, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only digits.
+	return 1000 * kbps
 }
 
 // fetchPath reads at most maxBytes+1 bytes of path into body. Unless bodyTimeout is 0, it replaces

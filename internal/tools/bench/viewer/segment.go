@@ -10,6 +10,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/sovira/vodstore/internal/tools/bench/adaptation"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
@@ -36,7 +37,7 @@ func (v *viewer) selectRung(buffered time.Duration) int {
 	if v.adaptation == nil {
 		return v.intendedRung
 	}
-	return v.adaptation.selectRung(v.intendedRung, v.rung, buffered)
+	return v.adaptation.SelectRung(v.intendedRung, v.rung, buffered)
 }
 
 // fetchSegment fetches the video and the audio of a segment, and returns false only if ctx ends
@@ -111,17 +112,11 @@ func (v *viewer) fetchFile(ctx context.Context, track *track, index int, bufferE
 		return err
 	})
 	if err == nil && v.adaptation != nil && objectType == "v" {
-		v.observeDownload(track.rendition.SegmentBytes, head, requestedAt)
+		v.linkDelay = v.adaptation.AddDownload(adaptation.Download{
+			Rung: v.rung, RequestedAt: requestedAt, HeaderAt: head.receivedAt, CompletedAt: v.Clock.Now(), MaxBitrate: head.parseMaxBitrate(),
+		})
 	}
 	return err == nil
-}
-
-// observeDownload tells an adaptive player how long a segment would have taken over its link.
-func (v *viewer) observeDownload(byteCount int, head responseHead, requestedAt time.Duration) {
-	bodyTime := v.Clock.Now() - head.receivedAt
-	linkTime := v.session.TransferTime * time.Duration(byteCount) / time.Duration(v.session.Video.Renditions[v.session.Rung].SegmentBytes)
-	v.linkDelay = max(0, linkTime-bodyTime)
-	v.adaptation.addDownload(byteCount, head, head.receivedAt-requestedAt, bodyTime+v.linkDelay)
 }
 
 type segmentBuffers struct {
@@ -139,7 +134,11 @@ func (v *viewer) fetchAndVerify(ctx context.Context, gateway, path string, key s
 	if v.adaptation != nil {
 		bodyTimeout = adaptiveBodyTimeout
 	}
-	head, err := v.fetchPath(ctx, gateway, path, nil, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
+	var header http.Header
+	if v.sharedCache != nil {
+		header = http.Header{"Via": {"1.1 shared-cache"}}
+	}
+	head, err := v.fetchPath(ctx, gateway, path, header, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
 	if err != nil {
 		return head, err
 	}

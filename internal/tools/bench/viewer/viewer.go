@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/tools/bench/adaptation"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -32,7 +33,7 @@ type viewer struct {
 	rung, requestCount int
 	// intendedRung is what the screen and the link call for. Only adaptation makes rung lower.
 	intendedRung int
-	adaptation   *adaptation // nil for a player that ignores slow responses
+	adaptation   *adaptation.Player // nil for a player that ignores slow responses
 	// linkDelay is the time for which the latest segment still occupies the viewer's link.
 	linkDelay time.Duration
 }

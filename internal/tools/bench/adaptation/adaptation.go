@@ -1,9 +1,8 @@
-package viewer
+// Package adaptation models how real players choose their rung. It does no I/O.
+package adaptation
 
 import (
 	"math"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -21,9 +20,9 @@ func (a *movingAverage) addSample(value, weight float64) {
 
 func (a *movingAverage) getMean() float64 { return a.sum / max(a.weight, 1e-9) }
 
-// adaptation lowers a player's rung as hls.js 1.7, Shaka Player 5.3 or dash.js 5.3 does with its default
+// Player lowers a player's rung as hls.js 1.7, Shaka Player 5.3 or dash.js 5.3 does with its default
 // settings. journal/adaptive-players.md compares them. Rates are in scaled bits per second.
-type adaptation struct {
+type Player struct {
 	session *workload.Session
 	// fast and slow average the throughput, weighted by the download time.
 	fast, slow, latency movingAverage
@@ -33,28 +32,37 @@ type adaptation struct {
 	nextChoiceAt time.Duration
 }
 
-// newAdaptation returns nil for a player that does not adapt.
-func newAdaptation(session *workload.Session) *adaptation {
+// NewPlayer returns nil for a player that does not adapt.
+func NewPlayer(session *workload.Session) *Player {
 	halfLives, isAdaptive := map[string][2]float64{
 		scenario.AdaptationHLSJS: {3, 9}, scenario.AdaptationShaka: {2, 5}, scenario.AdaptationDashJS: {2, 5.3},
 	}[session.Player.Adaptation]
 	if !isAdaptive {
 		return nil
 	}
-	return &adaptation{
+	return &Player{
 		session: session, maxBitrate: math.Inf(1), nextChoiceAt: math.MinInt64,
 		fast: movingAverage{halfLife: halfLives[0]}, slow: movingAverage{halfLife: halfLives[1]}, latency: movingAverage{halfLife: halfLives[1]},
 	}
 }
 
-var cmsdMaxBitrate = regexp.MustCompile(`;\s*mb=(\d+)`)
+// Download is the response to a request for a video segment.
+type Download struct {
+	Rung                               int
+	RequestedAt, HeaderAt, CompletedAt time.Duration
+	// MaxBitrate is that of a CMSD header, or 0.
+	MaxBitrate float64
+}
 
-// addDownload takes a video segment's time to the response header, and the time of its body.
-func (a *adaptation) addDownload(byteCount int, head responseHead, latency, bodyTime time.Duration) {
-	if match := cmsdMaxBitrate.FindStringSubmatch(head.cmsd); a.session.Player.CMSD && match != nil {
-		kbps, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only digits.
-		a.maxBitrate = 1000 * kbps
+// AddDownload returns the time for which the segment still occupies the viewer's link.
+func (a *Player) AddDownload(download Download) (linkDelay time.Duration) {
+	if a.session.Player.CMSD && download.MaxBitrate > 0 {
+		a.maxBitrate = download.MaxBitrate
 	}
+	renditions := a.session.Video.Renditions
+	byteCount, latency := renditions[download.Rung].SegmentBytes, download.HeaderAt-download.RequestedAt
+	linkTime := a.session.TransferTime * time.Duration(byteCount) / time.Duration(renditions[a.session.Rung].SegmentBytes)
+	bodyTime := max(download.CompletedAt-download.HeaderAt, linkTime)
 	bitCount, seconds := 8*float64(byteCount), max(bodyTime, time.Millisecond).Seconds()
 	switch a.session.Player.Adaptation {
 	case scenario.AdaptationHLSJS: // Its mean latency almost ignores long ones, whose excess counts as transfer.
@@ -66,23 +74,24 @@ func (a *adaptation) addDownload(byteCount int, head responseHead, latency, body
 		const chunkCount = 8
 		for index := range time.Duration(chunkCount) {
 			a.addTransfer(0, latency.Seconds())
-			a.updateShakaRung(head.receivedAt + bodyTime*index/chunkCount)
+			a.updateShakaRung(download.HeaderAt + bodyTime*index/chunkCount)
 			a.addTransfer(bitCount/chunkCount, seconds/chunkCount)
 			latency = 0
 		}
 	}
+	return download.HeaderAt + bodyTime - download.CompletedAt
 }
 
-func (a *adaptation) addTransfer(bitCount, seconds float64) {
+func (a *Player) addTransfer(bitCount, seconds float64) {
 	if seconds > 0 {
 		a.fast.addSample(bitCount/seconds, seconds)
 		a.slow.addSample(bitCount/seconds, seconds)
 	}
 }
 
-func (a *adaptation) getThroughput() float64 { return min(a.fast.getMean(), a.slow.getMean()) }
+func (a *Player) getThroughput() float64 { return min(a.fast.getMean(), a.slow.getMean()) }
 
-func (a *adaptation) updateShakaRung(now time.Duration) {
+func (a *Player) updateShakaRung(now time.Duration) {
 	const switchInterval = 8 * time.Second
 	if now >= a.nextChoiceAt && a.getThroughput() > 0 {
 		a.shakaRung, a.nextChoiceAt = a.findRung(0.95*a.getThroughput()), now+switchInterval
@@ -90,7 +99,7 @@ func (a *adaptation) updateShakaRung(now time.Duration) {
 }
 
 // findRung returns the highest rung whose bitrate is at most maxBitrate, or else the lowest one.
-func (a *adaptation) findRung(maxBitrate float64) int {
+func (a *Player) findRung(maxBitrate float64) int {
 	renditions := a.session.Video.Renditions
 	rung := len(renditions) - 2 // The last is the audio.
 	for rung > 0 && 8*float64(renditions[rung].SegmentBytes)/video.SegmentSeconds > maxBitrate {
@@ -99,8 +108,8 @@ func (a *adaptation) findRung(maxBitrate float64) int {
 	return rung
 }
 
-// selectRung returns the rung of the next request, which is at most intendedRung.
-func (a *adaptation) selectRung(intendedRung, currentRung int, buffered time.Duration) int {
+// SelectRung returns the rung of the next request, which is at most intendedRung.
+func (a *Player) SelectRung(intendedRung, currentRung int, buffered time.Duration) int {
 	if a.fast.weight == 0 {
 		return intendedRung
 	}
@@ -115,7 +124,7 @@ func (a *adaptation) selectRung(intendedRung, currentRung int, buffered time.Dur
 }
 
 // selectHLSJSRung also requires that the segment arrives before the buffer is empty, or else one segment later.
-func (a *adaptation) selectHLSJSRung(currentRung int, buffered time.Duration) (rung int) {
+func (a *Player) selectHLSJSRung(currentRung int, buffered time.Duration) (rung int) {
 	for _, allowedStall := range []time.Duration{0, video.SegmentDuration} {
 		usable := a.getThroughput() * min(1, ((buffered+allowedStall).Seconds()-a.latency.getMean())/video.SegmentSeconds)
 		if rung = max(a.findRung(0.7*usable), min(currentRung, a.findRung(0.95*usable))); rung > 0 {
