@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	starts, refusals, segments, segmentBytes prometheus.Counter
 	lateSeconds, mediaSeconds                prometheus.Counter
+	limitedSegments, pacedSegments           prometheus.Counter
 	cacheOutcomes                            [segmentcache.Hit + 1]prometheus.Counter // by segmentcache.Outcome
 
 	lookupSeconds, startupSeconds, segmentSeconds prometheus.Histogram
@@ -29,12 +30,14 @@ func newMetrics(s *Server) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Memory of the cached objects."},
 		func() float64 { return float64(s.Cache.CountBytes()) })
 	return &metrics{
-		starts:       newCounter("starts_total", "Streams started."),
-		refusals:     newCounter("refusals_total", "Starts refused by admission."),
-		segments:     newCounter("segments_total", "Media segments served."),
-		segmentBytes: newCounter("segment_bytes_total", "Bytes of the media segments served."),
-		lateSeconds:  newCounter("late_seconds_total", "Time by which segments missed the end of the viewer's buffer."),
-		mediaSeconds: newCounter("media_seconds_total", "Duration of the media segments served."),
+		starts:          newCounter("starts_total", "Streams started."),
+		refusals:        newCounter("refusals_total", "Starts refused by admission."),
+		segments:        newCounter("segments_total", "Media segments served."),
+		segmentBytes:    newCounter("segment_bytes_total", "Bytes of the media segments served."),
+		lateSeconds:     newCounter("late_seconds_total", "Time by which segments missed the end of the viewer's buffer."),
+		mediaSeconds:    newCounter("media_seconds_total", "Duration of the media segments served."),
+		limitedSegments: newCounter("limited_segments_total", "Media segments whose CMSD header ruled out a rung."),
+		pacedSegments:   newCounter("paced_segments_total", "Media segments that were delayed to shed load."),
 		cacheOutcomes: [...]prometheus.Counter{
 			segmentcache.Miss:      newCounter("cache_misses_total", "Objects read from storage nodes for playback."),
 			segmentcache.Coalesced: newCounter("cache_coalesced_total", "Objects shared with a read in progress."),

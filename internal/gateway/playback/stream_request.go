@@ -18,6 +18,7 @@ type streamRequest struct {
 	server       *Server
 	body         response.Body
 	request      *http.Request
+	header       http.Header // of the response
 	version      *versions.Version
 	streamID     uint64
 	startedAt    time.Time // of the stream
@@ -34,6 +35,7 @@ type streamRequest struct {
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	defer s.body.Release()
+	s.header = writer.Header()
 	if s.isForwarded {
 		defer s.cancelWhenCutOff()()
 	}
@@ -98,6 +100,7 @@ func (s *streamRequest) load() error {
 	}
 	if s.resource.Kind == hls.KindSegment {
 		s.server.recordSegment(s.timing.Timing, s.arrivedAt, s.resource.Duration, s.body.GetSize())
+		s.sendSignal()
 	}
 	return nil
 }

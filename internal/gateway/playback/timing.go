@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/shedding"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
 )
@@ -27,6 +28,7 @@ var errSlowRead error = api.NewProblem(http.StatusTooEarly, "the read takes over
 type loadTiming struct {
 	deadline.Timing
 	tracked demand.Request
+	signal  shedding.Signal
 	// releaseExcessSlot is set if IsExcess is.
 	releaseExcessSlot func()
 }
@@ -35,10 +37,12 @@ type loadTiming struct {
 // Unless it fails, the caller must call endLoad.
 func (s *streamRequest) beginLoad() error {
 	server := s.server
+	var report cmcd.Data
 	switch s.resource.Kind {
 	case hls.KindSegment:
+		report = cmcd.Read(s.request)
 		s.timing = loadTiming{Timing: server.streams.Advance(s.streamID, deadline.Request{
-			Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: cmcd.Read(s.request),
+			Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: report,
 		}, s.arrivedAt)}
 	case hls.KindOther:
 		s.timing = loadTiming{Timing: server.streams.RecordFileRead(s.streamID, s.arrivedAt)}
@@ -50,6 +54,7 @@ func (s *streamRequest) beginLoad() error {
 	} else if s.resource.Kind != hls.KindSegment {
 		return nil
 	}
+	s.selectSignal(report.HasDeadline)
 	placement := s.version.GetPlacement()
 	s.timing.tracked = server.demand.BeginRequest(placement, demand.SegmentRequest{
 		StreamID: s.streamID, IsFirst: s.timing.IsFirst, Remaining: placement.Duration - s.resource.Start - s.resource.Duration,
@@ -87,6 +92,7 @@ func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork, err
 	if m := s.version.Layout.Manifest; m.Package != nil {
 		runs = m.ListSegmentRuns()
 	}
+	s.server.shedder.RecordWork(s.timing.signal, work)
 	s.server.demand.RecordDelivery(s.version.GetPlacement(), demand.Delivery{
 		ObjectIndex: objectIndex, Position: s.resource.Start, Duration: s.resource.Duration, Runs: runs, Work: work, PlayedAt: s.timing.PlayedAt,
 		IsAuxiliary: err != nil || isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess, IsFirst: s.timing.IsFirst,
