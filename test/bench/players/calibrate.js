@@ -2,16 +2,12 @@
 // (TestAdaptivePlayersMatchRealOnes). It needs ffmpeg and chromium, and takes 4 minutes:
 //
 //   npm install --no-package-lock && node calibrate.js [CONDITION...]
-import {execFileSync} from "node:child_process";
 import {once} from "node:events";
-import fs from "node:fs";
 import http from "node:http";
-import os from "node:os";
-import path from "node:path";
 import {setTimeout as sleep} from "node:timers/promises";
-import puppeteer from "puppeteer-core";
+import {encodeMedia, launchBrowser, listPageFiles, listPlaylists, padSegment, players} from "./players.js";
 
-const RUNG_MBPS = [1.5, 3, 5, 8, 15], LINK_MBPS = 60, SEGMENT_SECONDS = 4, SEGMENT_COUNT = 135;
+const RUNG_MBPS = [1.5, 3, 5, 8, 15], LINK_MBPS = 60, SEGMENT_COUNT = 135;
 const CONDITION_START = 60, CONDITION_END = 140, RUN_END = 210;
 
 // Each condition changes the responses to the segment requests between CONDITION_START and CONDITION_END.
@@ -26,44 +22,8 @@ const conditions = {
   "delay-6s-of-4": (index) => ({delaySeconds: index % 4 === 0 ? 6 : 0}),
 };
 
-// All settings are the defaults.
-const players = {
-  "hls.js": ["hls.js/dist/hls.min.js", `const player = new Hls(); player.loadSource("master.m3u8"); player.attachMedia(video)`],
-  "shaka": ["shaka-player/dist/shaka-player.compiled.js", `const player = new shaka.Player(); player.attach(video).then(() => player.load("master.m3u8"))`],
-  "dash.js": ["dashjs/dist/modern/umd/dash.all.min.js", `dashjs.MediaPlayer().create().initialize(video, "manifest.mpd", true)`],
-};
-
-// All rungs have the same tiny pictures. A "free" box pads each segment to its rung's bitrate.
-function encodeMedia() {
-  const directory = fs.mkdtempSync(path.join(os.tmpdir(), "calibrate-"));
-  execFileSync("ffmpeg", `-v error -f lavfi -i testsrc=64x36:rate=5 -t ${SEGMENT_COUNT * SEGMENT_SECONDS} -pix_fmt yuv420p -profile:v baseline -g 20 -sc_threshold 0
-    -f dash -seg_duration ${SEGMENT_SECONDS} -init_seg_name init.mp4 -media_seg_name $Number$.m4s out.mpd`.split(/\s+/), {cwd: directory});
-  const media = Object.fromEntries(fs.readdirSync(directory).map((name) => [name, fs.readFileSync(path.join(directory, name))]));
-  fs.rmSync(directory, {recursive: true});
-  return media;
-}
-
-function listFiles(media, [scriptPath, startScript]) {
-  const joinRungs = (format) => RUNG_MBPS.map((mbps, rung) => format(rung, mbps * 1e6)).join("");
-  const segments = Array.from({length: SEGMENT_COUNT}, (_, index) => `#EXTINF:${SEGMENT_SECONDS},\n${index + 1}.m4s\n`).join("");
-  return {
-    "index.html": `<!doctype html><video id="video" muted autoplay></video><script src="player.js"></script><script>let stallSeconds = 0;
-      setInterval(() => stallSeconds += video.currentTime > 1 && video.readyState < 3 ? 0.1 : 0, 100); ${startScript}</script>`,
-    "player.js": fs.readFileSync(path.join("node_modules", scriptPath)),
-    "init.mp4": media["init.mp4"],
-    "master.m3u8": "#EXTM3U\n" + joinRungs((rung, bitrate) => `#EXT-X-STREAM-INF:BANDWIDTH=${bitrate},RESOLUTION=64x36,CODECS="avc1.42c00a"\n${rung}/media.m3u8\n`),
-    "media.m3u8": `#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:${SEGMENT_SECONDS}\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-MAP:URI="init.mp4"\n${segments}#EXT-X-ENDLIST\n`,
-    "manifest.mpd": `<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" profiles="urn:mpeg:dash:profile:isoff-live:2011" type="static" minBufferTime="PT4S"
-      mediaPresentationDuration="PT${SEGMENT_COUNT * SEGMENT_SECONDS}S"><Period><AdaptationSet mimeType="video/mp4" codecs="avc1.42c00a" width="64" height="36">
-      <SegmentTemplate duration="${SEGMENT_SECONDS}" initialization="$RepresentationID$/init.mp4" media="$RepresentationID$/$Number$.m4s"/>
-      ${joinRungs((rung, bitrate) => `<Representation id="${rung}" bandwidth="${bitrate}"/>`)}</AdaptationSet></Period></MPD>`,
-  };
-}
-
 async function sendSegment(response, content, rung, {mbps = LINK_MBPS, delaySeconds = 0, maxKbps}) {
-  const body = Buffer.alloc(RUNG_MBPS[rung] * 1e6 / 8 * SEGMENT_SECONDS), chunkBytes = mbps * 1e6 / 8 / 40;
-  content.copy(body);
-  body.write("free", body.writeUInt32BE(body.length - content.length, content.length));
+  const body = padSegment(content, RUNG_MBPS[rung]), chunkBytes = mbps * 1e6 / 8 / 40;
   await sleep(1000 * delaySeconds);
   response.writeHead(200, {"Content-Length": body.length, ...maxKbps && {"CMSD-Dynamic": `"origin";mb=${maxKbps}`}});
   for (let offset = 0, startedAt = Date.now(); offset < body.length && !response.destroyed; offset += chunkBytes) {
@@ -74,7 +34,7 @@ async function sendSegment(response, content, rung, {mbps = LINK_MBPS, delaySeco
 }
 
 async function runTrial(browser, media, player, condition) {
-  const files = listFiles(media, players[player]), requests = [];
+  const files = {...listPageFiles(player, "master.m3u8", "manifest.mpd"), ...listPlaylists(RUNG_MBPS, SEGMENT_COUNT), "init.mp4": media["init.mp4"]}, requests = [];
   let startedAt;
   const server = http.createServer(async (request, response) => {
     const [, rung, name] = /^\/(?:(\d)\/)?([^?]*)/.exec(request.url);
@@ -103,11 +63,8 @@ async function runTrial(browser, media, player, condition) {
   };
 }
 
-const media = encodeMedia(), trials = [];
-const browser = await puppeteer.launch({
-  executablePath: execFileSync("which", ["chromium"], {encoding: "utf8"}).trim(), pipe: true,
-  args: ["--disable-gpu", "--disable-quic", "--disable-component-update", "--autoplay-policy=no-user-gesture-required", ...process.getuid() === 0 ? ["--no-sandbox"] : []],
-});
+const media = encodeMedia(SEGMENT_COUNT), trials = [];
+const browser = await launchBrowser();
 for (const condition of process.argv.length > 2 ? process.argv.slice(2) : Object.keys(conditions)) {
   for (const player in players) {
     trials.push(runTrial(browser, media, player, condition));
