@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -22,7 +24,7 @@ import (
 
 const (
 	gatewayRamp      = 3 * video.SegmentDuration
-	gatewayWarmup    = gatewayRamp + video.SegmentDuration
+	admissionRamp    = 8 * video.SegmentDuration
 	gatewayMeasuring = 2 * video.SegmentDuration
 )
 
@@ -68,10 +70,24 @@ func (h *harness) measureGateway(ctx context.Context) error {
 		return err
 	}
 	gatewayCPUs, ownerPID := strings.Join(cpus[:h.GatewayCores], ","), running.listPIDs(cluster.RoleGateway)[0]
-	measureAudience := func(viewers audience, viewerCount int, otherPIDs ...int) error {
-		return h.runWithNewGateway(ctx, running, viewers, []string{"VODSTORE_CACHE_BYTES=0", "taskset", "-c", gatewayCPUs}, func(origin string, pid int) error {
-			return h.playStreams(ctx, viewers, viewerCount, append([]int{pid}, otherPIDs...), func(viewer, position int) object {
-				return object{origin + streams[viewer][position].Path, objects[viewer%videoCount*segmentsPerVideo+position].expected}
+	measureAudience := func(key string, viewers audience, viewerCount int, otherPIDs ...int) error {
+		if !slices.Contains(h.Audiences, key) {
+			return nil
+		}
+		assignedCPUs := gatewayCPUs
+		if viewers.startsStreams {
+			assignedCPUs = strings.Join(cpus[:max(1, h.GatewayCores/4)], ",")
+		}
+		return h.runWithNewGateway(ctx, running, viewers, []string{"VODSTORE_CACHE_BYTES=0", "taskset", "-c", assignedCPUs}, func(origin string, pid int) error {
+			return h.playStreams(ctx, viewers, viewerCount, append([]int{pid}, otherPIDs...), func(ctx context.Context, sender *http.Client, viewer int) (played []object, err error) {
+				segments := streams[viewer]
+				if viewers.startsStreams {
+					segments, err = running.startStreamAt(ctx, sender, origin, fmt.Sprintf("%d-%d", largeBytes, viewer%videoCount))
+				}
+				for position, segment := range segments {
+					played = append(played, object{origin + segment.Path, objects[viewer%videoCount*segmentsPerVideo+position].expected})
+				}
+				return played, err
 			})
 		})
 	}
@@ -79,40 +95,73 @@ func (h *harness) measureGateway(ctx context.Context) error {
 	if err := runCommand("", "taskset", "--all-tasks", "--cpu-list", "--pid", gatewayCPUs, fmt.Sprint(ownerPID)); err != nil {
 		return err
 	}
+	if err := errors.Join(
+		measureAudience("forwarded", audience{name: "HTTP/1.1, half the viewers, forwarded"}, h.Viewers/2, ownerPID),
+		// Its starts need the first gateway's API.
+		measureAudience("overload", audience{name: "HTTP/2, overload", tls: loaded.NewTLSConfig(), http2: true, startsStreams: true}, h.Viewers/2),
+	); err != nil {
+		return err
+	}
 	return errors.Join(
-		measureAudience(audience{name: "HTTP/1.1, half the viewers, forwarded"}, h.Viewers/2, ownerPID),
 		syscall.Kill(ownerPID, syscall.SIGKILL),
-		measureAudience(audience{name: "HTTP/1.1, half the viewers"}, h.Viewers/2),
-		measureAudience(audience{name: "HTTP/1.1"}, h.Viewers),
-		measureAudience(audience{name: "HTTPS", tls: loaded.NewTLSConfig()}, h.Viewers),
-		measureAudience(audience{name: "HTTP/2", tls: loaded.NewTLSConfig(), http2: true}, h.Viewers),
+		measureAudience("half", audience{name: "HTTP/1.1, half the viewers"}, h.Viewers/2),
+		measureAudience("http", audience{name: "HTTP/1.1"}, h.Viewers),
+		measureAudience("https", audience{name: "HTTPS", tls: loaded.NewTLSConfig()}, h.Viewers),
+		measureAudience("http2", audience{name: "HTTP/2", tls: loaded.NewTLSConfig(), http2: true}, h.Viewers),
 	)
 }
 
+// usage is cumulative.
+type usage struct{ cpuSeconds, loopbackBytes float64 }
+
+// readUsage returns zeros if /proc fails, which readMemory then reports.
+func readUsage(pids []int) (total usage) {
+	seconds, _ := readServerCPU()
+	for _, pid := range pids {
+		total.cpuSeconds += seconds[pid]
+	}
+	if self, err := procfs.Self(); err == nil {
+		devices, _ := self.NetDev()
+		total.loopbackBytes = float64(devices["lo"].TxBytes)
+	}
+	return total
+}
+
 // playStreams gives each viewer its own connection. It records the CPU time of all gatewayPIDs, and the memory of the first.
-func (h *harness) playStreams(ctx context.Context, viewers audience, viewerCount int, gatewayPIDs []int, getSegment func(viewer, position int) object) error {
+func (h *harness) playStreams(ctx context.Context, viewers audience, viewerCount int, gatewayPIDs []int,
+	listSegments func(ctx context.Context, sender *http.Client, viewer int) ([]object, error),
+) error {
+	ramp := gatewayRamp
+	if viewers.startsStreams {
+		ramp = admissionRamp
+	}
+	gatewayWarmup := ramp + video.SegmentDuration
 	ctx, cancel := context.WithTimeout(ctx, gatewayWarmup+gatewayMeasuring)
 	defer cancel()
 	var mutex sync.Mutex
 	var latencies []time.Duration
-	errorCount := 0
-	cpuSeconds, measuredFrom := make(chan float64, 2), time.Now().Add(gatewayWarmup)
+	errorCount, refusalCount := 0, 0
+	usages, measuredFrom := make(chan usage, 2), time.Now().Add(gatewayWarmup)
 	for _, delay := range []time.Duration{gatewayWarmup, gatewayWarmup + gatewayMeasuring} {
-		time.AfterFunc(delay, func() {
-			seconds, _ := readServerCPU() // readMemory reports a failure of /proc.
-			total := 0.0
-			for _, pid := range gatewayPIDs {
-				total += seconds[pid]
-			}
-			cpuSeconds <- total
-		})
+		time.AfterFunc(delay, func() { usages <- readUsage(gatewayPIDs) })
 	}
 	err := runConcurrently(viewerCount, viewerCount, func(viewer int) error {
 		transport := &http.Transport{TLSClientConfig: viewers.tls.Clone(), ForceAttemptHTTP2: viewers.http2, HTTP2: browserSettings}
 		defer transport.CloseIdleConnections()
-		time.Sleep(rand.N(gatewayRamp))
+		time.Sleep(rand.N(ramp))
+		segments, err := listSegments(ctx, &http.Client{Transport: transport}, viewer)
+		if err != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if strings.Contains(err.Error(), "no capacity") {
+				refusalCount++
+			} else {
+				errorCount++
+			}
+			return nil
+		}
 		for position, ticks := rand.N(segmentsPerVideo), time.Tick(video.SegmentDuration); ; position++ {
-			segment, startedAt := getSegment(viewer, position%segmentsPerVideo), time.Now()
+			segment, startedAt := segments[position%segmentsPerVideo], time.Now()
 			response, err := openResponse(ctx, &http.Client{Transport: transport}, http.MethodGet, segment.url, nil)
 			if err == nil {
 				err = segment.expected.compare(response, 64<<10)
@@ -140,9 +189,11 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, viewerCount
 	}
 	memory, err := readMemory(gatewayPIDs[0])
 	slices.Sort(latencies)
-	before, after := <-cpuSeconds, <-cpuSeconds
+	before, after := <-usages, <-usages
+	deliveredBytes := float64(len(latencies)) * largeBytes
+	h.add("vodstore", viewers.name+": refusals, transfers of each byte", "%d %.2f", refusalCount, (after.loopbackBytes-before.loopbackBytes)/deliveredBytes)
 	h.add("vodstore", viewers.name+": MB/s, median and p99 ms, errors, gateway cores, peak MB", "%.0f %d %d %d %.2f %.0f",
-		float64(len(latencies))*largeBytes/1e6/gatewayMeasuring.Seconds(), latencies[len(latencies)/2].Milliseconds(),
-		latencies[len(latencies)*99/100].Milliseconds(), errorCount, (after-before)/gatewayMeasuring.Seconds(), memory.peak)
+		deliveredBytes/1e6/gatewayMeasuring.Seconds(), latencies[len(latencies)/2].Milliseconds(),
+		latencies[len(latencies)*99/100].Milliseconds(), errorCount, (after.cpuSeconds-before.cpuSeconds)/gatewayMeasuring.Seconds(), memory.peak)
 	return err
 }

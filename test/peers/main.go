@@ -28,6 +28,7 @@ type options struct {
 	Pause        time.Duration `default:"30s" help:"Time for which one storage process is paused; 0 omits that measurement."`
 	Viewers      int           `default:"5000" help:"In the suite gateway, the viewers of 5 Mbit/s."`
 	GatewayCores int           `default:"8" help:"In the suite gateway, the part of --server-cores that only the gateway uses."`
+	Audiences    []string      `default:"forwarded,half,http,https,http2" enum:"forwarded,half,http,https,http2,overload" help:"In the suite gateway, what to measure: ${enum}. With overload, HTTP/2 viewers start under admission on a quarter of the gateway's cores."`
 	AllAudiences bool          `help:"In the suite viewers, also measure HTTPS, HTTP/2 and viewers that never read, who need 8 GB of disk."`
 }
 

@@ -38,6 +38,8 @@ type audience struct {
 	readDelay time.Duration
 	tls       *tls.Config // nil for plain HTTP
 	http2     bool
+	// startsStreams makes each viewer ask for admission. One that is refused leaves.
+	startsStreams bool
 }
 
 type slowReader struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -77,12 +78,22 @@ func (v *vodstore) putVideo(ctx context.Context, id string, data content) error 
 
 // startStream returns the segments of a new stream.
 func (v *vodstore) startStream(ctx context.Context, id string) ([]client.Segment, error) {
+	return v.startStreamAt(ctx, httpClient, v.Gateways[0], id)
+}
+
+// startStreamAt is startStream on the gateway at origin.
+func (v *vodstore) startStreamAt(ctx context.Context, sender *http.Client, origin, id string) ([]client.Segment, error) {
 	record, err := v.client.GetVideo(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	presentation, err := client.LoadPresentation(ctx, record.PlaybackPath, func(ctx context.Context, path string) ([]byte, string, error) {
-		body, err := sendRequest(ctx, http.MethodGet, v.Gateways[0]+path, nil)
+		response, err := openResponse(ctx, sender, http.MethodGet, origin+path, nil)
+		if err != nil {
+			return nil, path, err
+		}
+		defer response.Close()
+		body, err := io.ReadAll(response)
 		return body, path, err
 	})
 	if err != nil {
