@@ -3,8 +3,6 @@ package storage
 import (
 	"crypto/tls"
 	"slices"
-
-	"github.com/sovira/vodstore/internal/fragment/transport"
 )
 
 // refuseEarlyReaders fails the handshake of the read protocol until the node is ready, so a
@@ -14,5 +12,5 @@ func (s *server) refuseEarlyReaders(hello *tls.ClientHelloInfo) (*tls.Config, er
 	if isReader && !s.Ready.Load() {
 		return nil, errNotReady
 	}
-	return transport.SelectConfig(s.Server.TLSConfig, hello), nil
+	return nil, nil
 }

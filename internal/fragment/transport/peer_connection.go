@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 )
 
 const (
@@ -85,7 +86,8 @@ func (p *Peer) endConnection(cause error) {
 }
 
 func (c *clientConnection) performHandshake(config *tls.Config) (greeting responseHeader, err error) {
-	secure := tls.Client(c.socket, c.socket.beginHandshake(config, true))
+	handshake := tlsrecord.NewHandshake(c.socket, true)
+	secure := tls.Client(handshake, handshake.AdaptConfig(config))
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return greeting, err
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
@@ -37,7 +38,7 @@ func Serve(n *node.Node, handler Handler) {
 	n.Listener = Register(n.Server, n.Listener, handler, n.Logger)
 }
 
-// Register adds the read protocol to a TLS server, which must then serve the returned listener.
+// Register adds the read protocol to a TLS server, which must then serve the returned listener with tlsrecord.ServeHTTPS.
 func Register(httpServer *http.Server, listener net.Listener, handler Handler, logger *slog.Logger) net.Listener {
 	server := &server{handler: handler, logger: logger}
 	httpServer.RegisterOnShutdown(func() {
@@ -55,19 +56,7 @@ func Register(httpServer *http.Server, listener net.Listener, handler Handler, l
 			logger.Debug("read connection closed", "client", secure.RemoteAddr(), "error", err)
 		}
 	}
-	httpServer.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return SelectConfig(httpServer.TLSConfig, hello), nil
-	}
 	return socketListener{listener}
-}
-
-// SelectConfig is the result of GetConfigForClient on a registered server. A replacement of that function must return it too.
-func SelectConfig(config *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
-	accepted, isSocket := hello.Conn.(*socket)
-	if !isSocket || !slices.Contains(hello.SupportedProtos, encryptedProtocol) {
-		return nil
-	}
-	return accepted.beginHandshake(config, false)
 }
 
 type server struct {
@@ -107,7 +96,7 @@ type serverConnection struct {
 
 func (s *server) serveConnection(secure *tls.Conn) error {
 	connection := &serverConnection{
-		server: s, socket: secure.NetConn().(*socket), requests: map[uint32]*Request{},
+		server: s, socket: secure.NetConn().(*tlsrecord.Handshake).NetConn().(*socket), requests: map[uint32]*Request{},
 	}
 	s.sockets.Store(connection.socket, nil)
 	defer s.sockets.Delete(connection.socket)

@@ -18,8 +18,7 @@ import (
 const (
 	readBufferBytes = 64 << 10
 	// Reads of at least directReadBytes bypass the read buffer on a plaintext connection.
-	directReadBytes  = 16 << 10
-	recordInputBytes = 256 << 10
+	directReadBytes = 16 << 10
 )
 
 // socket is a TCP connection below TLS. It reads many frames or TLS records in each system call,
@@ -27,8 +26,7 @@ const (
 type socket struct {
 	*nonblock.Conn
 	raw syscall.RawConn
-	// handshake carries the bytes of crypto/tls until enableBatching, which sets the other three.
-	handshake           *tlsrecord.Handshake
+	// enableBatching sets these three.
 	batching, plaintext bool
 	records             *tlsrecord.Conn // nil unless it has replaced crypto/tls
 
@@ -63,15 +61,6 @@ func (l socketListener) Accept() (net.Conn, error) {
 	return newSocket(connection), nil
 }
 
-// beginHandshake returns the configuration for crypto/tls, which may have read the ClientHello but nothing else.
-func (s *socket) beginHandshake(config *tls.Config, isClient bool) *tls.Config {
-	if len(s.unread) > 0 {
-		return config
-	}
-	s.handshake = tlsrecord.NewHandshake(s.Conn, isClient)
-	return s.handshake.AdaptConfig(config)
-}
-
 // enableBatching makes Write collect output for swapOutput. It returns the stream that carries
 // frames after the handshake.
 func (s *socket) enableBatching(secure *tls.Conn) io.ReadWriter {
@@ -79,18 +68,13 @@ func (s *socket) enableBatching(secure *tls.Conn) io.ReadWriter {
 	if s.plaintext = secure.ConnectionState().NegotiatedProtocol == plaintextProtocol; s.plaintext {
 		return s
 	}
-	if s.handshake != nil {
-		if s.records = s.handshake.TakeOver(secure, recordInputBytes); s.records != nil {
-			return s.records
-		}
+	if s.records = secure.NetConn().(*tlsrecord.Handshake).TakeOver(secure, tlsrecord.TrustedInputBytes); s.records != nil {
+		return s.records
 	}
 	return secure
 }
 
 func (s *socket) Read(output []byte) (int, error) {
-	if s.handshake != nil && !s.batching {
-		return s.handshake.Read(output)
-	}
 	if len(s.unread) == 0 {
 		if s.plaintext && len(output) >= directReadBytes {
 			s.followsDirectRead = true
@@ -129,10 +113,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	switch {
-	case s.records != nil || s.handshake != nil && !s.batching:
-		return s.handshake.Write(data)
-	case !s.batching:
+	if !s.batching {
 		return s.Conn.Write(data)
 	}
 	s.outputMutex.Lock()

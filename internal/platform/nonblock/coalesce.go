@@ -20,10 +20,13 @@ func Unwrap(connection net.Conn) *Conn {
 // getConn is promoted to the types that embed a *Conn.
 func (c *Conn) getConn() *Conn { return c }
 
+// A write of minDirectBytes is never collected, because copying it would cost more than its system call.
+const minDirectBytes = 32 << 10
+
 // Sink consumes all of pieces, whose elements it may modify, or fails.
 type Sink func(pieces [][]byte) error
 
-// Coalesce calls write, during which Write collects up to capacity bytes and passes them to sink
+// Coalesce calls write, during which Write collects up to capacity bytes of small writes, and passes them to sink
 // together with the next data. That saves a system call and a packet for each TLS record or HTTP
 // header. A nil sink is the connection itself. Calls must not overlap. A nil Conn only calls write.
 func (c *Conn) Coalesce(capacity int, sink Sink, write func() error) error {
@@ -54,7 +57,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.cork.memory != nil || c.cork.count.Load() > 0 {
 		return c.writeCorked(data)
 	}
-	if len(data) <= cap(c.collected)-len(c.collected) {
+	if len(data) < minDirectBytes && len(data) <= cap(c.collected)-len(c.collected) {
 		c.collected = append(c.collected, data...)
 		return len(data), nil
 	}

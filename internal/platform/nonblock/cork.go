@@ -10,8 +10,6 @@ import (
 
 const (
 	corkBytes = 128 << 10
-	// A write of minUncorkedBytes is sent at once, because copying it would cost more than its system call.
-	minUncorkedBytes = 32 << 10
 	// maxCorkDelay ends the wait of a writer that flow control has stopped.
 	maxCorkDelay = time.Millisecond
 )
@@ -48,7 +46,7 @@ func (c *Conn) flushCorked() {
 
 func (c *Conn) writeCorked(data []byte) (int, error) {
 	cork := &c.cork
-	if cork.count.Load() == 0 || len(data) >= minUncorkedBytes || cork.length+len(data) > corkBytes {
+	if cork.count.Load() == 0 || len(data) >= minDirectBytes || cork.length+len(data) > corkBytes {
 		if err := c.sendCorked(data); err != nil {
 			return 0, err
 		}

@@ -37,8 +37,9 @@ type Conn struct {
 	writeErr   error // permanent, because a record may have been sent in part
 }
 
-func newConn(connection *nonblock.Conn, input, output direction, inputBytes int) *Conn {
+func newConn(connection *nonblock.Conn, input, output direction, inputBytes int, isClient bool) *Conn {
 	c := &Conn{Conn: connection, output: output}
+	c.reader.acceptsTickets = isClient
 	c.reader.initialize(connection, input, inputBytes, &c.isUpdateRequested)
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/sovira/vodstore/internal/platform/nonblock"
@@ -17,21 +18,27 @@ var errTakenOver = errors.New("tlsrecord: crypto/tls used a connection after Tak
 
 // Handshake is the connection below crypto/tls until TakeOver. It learns the traffic secrets, counts the
 // records that they have protected, and lets crypto/tls read nothing beyond the record that it needs.
-// Until TakeOver, its methods must not run concurrently.
+// TakeOver must not run concurrently with Read.
 type Handshake struct {
 	net.Conn
-	isClient      bool
+	raw      *nonblock.Conn // below any buffer of Conn
+	isClient bool
+	// writeMutex orders TakeOver and the alert of a concurrent Close, so that its record is either counted or refused.
+	writeMutex    sync.Mutex
 	input, output direction
 	received      []byte // the record that is being read
 	// isTransparent means that crypto/tls keeps the connection, so nothing is observed.
-	isTransparent bool
+	isTransparent atomic.Bool
 	isTakenOver   atomic.Bool
 }
 
-// NewHandshake returns the connection for a tls.Conn with a configuration from AdaptConfig. No record may
-// have been read in part, and none written.
-func NewHandshake(connection *nonblock.Conn, isClient bool) *Handshake {
-	return &Handshake{Conn: connection, isClient: isClient, isTransparent: !widegcm.IsSupported()}
+// NewHandshake returns the connection for a tls.Conn with a configuration from AdaptConfig. connection
+// must be unused. Its own Read is called only if crypto/tls keeps it.
+func NewHandshake(connection net.Conn, isClient bool) *Handshake {
+	raw := nonblock.Unwrap(connection)
+	h := &Handshake{Conn: connection, raw: raw, isClient: isClient}
+	h.isTransparent.Store(raw == nil || !widegcm.IsSupported())
+	return h
 }
 
 // NetConn returns the connection that NewHandshake was given.
@@ -49,7 +56,7 @@ type secretWriter Handshake
 
 func (w *secretWriter) Write(line []byte) (int, error) {
 	fields := strings.Fields(string(line))
-	if len(fields) != 3 || w.isTransparent || fields[0] != "CLIENT_TRAFFIC_SECRET_0" && fields[0] != "SERVER_TRAFFIC_SECRET_0" {
+	if len(fields) != 3 || w.isTransparent.Load() || fields[0] != "CLIENT_TRAFFIC_SECRET_0" && fields[0] != "SERVER_TRAFFIC_SECRET_0" {
 		return len(line), nil
 	}
 	keys := &w.input
@@ -65,14 +72,14 @@ func (w *secretWriter) Write(line []byte) (int, error) {
 func (h *Handshake) Read(destination []byte) (int, error) {
 	if h.isTakenOver.Load() {
 		return 0, errTakenOver
-	} else if h.isTransparent {
+	} else if h.isTransparent.Load() {
 		return h.Conn.Read(destination)
 	}
 	size := headerSize
 	if len(h.received) >= headerSize {
 		size = getRecordSize(h.received)
 	}
-	count, err := h.Conn.Read(destination[:min(len(destination), size-len(h.received))])
+	count, err := h.raw.Read(destination[:min(len(destination), size-len(h.received))])
 	if h.received = append(h.received, destination[:count]...); len(h.received) >= headerSize && len(h.received) == getRecordSize(h.received) {
 		h.input.acceptRecord(h.received) // It rejects the records of earlier keys.
 		h.received = h.received[:0]
@@ -82,30 +89,39 @@ func (h *Handshake) Read(destination []byte) (int, error) {
 
 // Write fails after TakeOver, because a record of crypto/tls would then repeat a nonce.
 func (h *Handshake) Write(data []byte) (int, error) {
-	if h.isTakenOver.Load() {
+	if !h.countRecords(data) {
 		return 0, errTakenOver
 	}
-	for records := data; len(records) > 0 && !h.isTransparent; {
+	return h.Conn.Write(data)
+}
+
+// countRecords reports whether records may be sent.
+func (h *Handshake) countRecords(records []byte) bool {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	for len(records) > 0 && !h.isTransparent.Load() {
 		if len(records) < headerSize || len(records) < getRecordSize(records) {
-			h.isTransparent = true // The count of records is unknown.
+			h.isTransparent.Store(true) // The count of records is unknown.
 			break
 		}
 		h.output.acceptRecord(records[:getRecordSize(records)])
 		records = records[getRecordSize(records):]
 	}
-	return h.Conn.Write(data)
+	return !h.isTakenOver.Load()
 }
 
 // TakeOver returns the Conn that replaces secure, or nil if secure stays in use. secure must hold no
 // unread data. The Conn reads up to inputBytes in one system call.
 func (h *Handshake) TakeOver(secure *tls.Conn, inputBytes int) *Conn {
 	state := secure.ConnectionState()
-	isUsable := !h.isTransparent && state.HandshakeComplete && state.Version == tls.VersionTLS13 && state.CipherSuite == tls.TLS_AES_128_GCM_SHA256
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	isUsable := !h.isTransparent.Swap(true) && state.HandshakeComplete && state.Version == tls.VersionTLS13 && state.CipherSuite == tls.TLS_AES_128_GCM_SHA256
 	isUsable = isUsable && h.input.key != nil && h.output.key != nil && len(h.received) == 0
 	input, output := h.input, h.output
-	if h.input, h.output, h.received, h.isTransparent = (direction{}), (direction{}), nil, true; !isUsable {
+	if h.input, h.output, h.received = (direction{}), (direction{}), nil; !isUsable {
 		return nil
 	}
 	h.isTakenOver.Store(true)
-	return newConn(h.Conn.(*nonblock.Conn), input, output, inputBytes)
+	return newConn(h.raw, input, output, inputBytes, h.isClient)
 }

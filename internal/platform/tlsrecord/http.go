@@ -5,27 +5,38 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"time"
-
-	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
-// httpInputBytes is small, because a client that has sent part of a record holds it.
-const httpInputBytes = 36 << 10
+// A peer that has sent part of a record holds the input buffer, so it is large only for those with a certificate.
+const (
+	anonymousInputBytes = 36 << 10
+	// TrustedInputBytes is the size for other nodes of the cluster.
+	TrustedInputBytes = 256 << 10
+)
 
-// ServeHTTPS is server.ServeTLS for HTTP/1 and HTTP/2, with a Conn wherever one is possible. It modifies
-// server, whose TLSConfig must have a certificate, and whose ReadHeaderTimeout bounds a handshake.
+// ServeHTTPS is server.ServeTLS with a Conn wherever one is possible. It modifies server, whose TLSConfig must have
+// a certificate, and whose ReadHeaderTimeout bounds a handshake. The TLSConfig's GetConfigForClient can only refuse a client.
+// A function in TLSNextProto gets a connection on a *Handshake, and should call TakeOver.
 func ServeHTTPS(server *http.Server, listener net.Listener) error {
-	server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
-	config := server.TLSConfig.Clone()
+	if server.Protocols == nil || server.Protocols.HTTP2() {
+		server.TLSConfig.NextProtos = append(server.TLSConfig.NextProtos, "h2")
+		server.Protocols = new(http.Protocols)
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetHTTP2(true)
+		server.Protocols.SetUnencryptedHTTP2(true) // net/http takes a Conn for an unencrypted connection.
+	}
+	server.TLSConfig.NextProtos = append(server.TLSConfig.NextProtos, "http/1.1")
+	config, checkClient := server.TLSConfig.Clone(), server.TLSConfig.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if checkClient != nil {
+			if _, err := checkClient(hello); err != nil {
+				return nil, err
+			}
+		}
 		return hello.Conn.(*Handshake).AdaptConfig(config), nil
 	}
-	// net/http takes a Conn for an unencrypted connection.
-	server.Protocols = new(http.Protocols)
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
 	addConnectionState(server)
 	secure := &httpsListener{Listener: listener, config: config, timeout: server.ReadHeaderTimeout, accepted: make(chan acceptResult)}
 	secure.context, secure.cancel = context.WithCancel(context.Background())
@@ -90,7 +101,7 @@ func (l *httpsListener) acceptConnections() {
 
 // performHandshake returns the *tls.Conn after a failure, which net/http then reports.
 func (l *httpsListener) performHandshake(connection net.Conn) net.Conn {
-	handshake := NewHandshake(nonblock.NewConn(connection), false)
+	handshake := NewHandshake(connection, false)
 	secure := tls.Server(handshake, l.config)
 	if l.timeout > 0 {
 		_ = connection.SetDeadline(time.Now().Add(l.timeout)) // The handshake reports a closed connection.
@@ -98,7 +109,13 @@ func (l *httpsListener) performHandshake(connection net.Conn) net.Conn {
 	if secure.HandshakeContext(l.context) != nil || connection.SetDeadline(time.Time{}) != nil {
 		return secure
 	}
-	replacement := httpsConn{Conn: handshake.TakeOver(secure, httpInputBytes), state: new(secure.ConnectionState())}
+	state, inputBytes := secure.ConnectionState(), anonymousInputBytes
+	if !slices.Contains([]string{"", "http/1.1", "h2"}, state.NegotiatedProtocol) {
+		return secure
+	} else if len(state.VerifiedChains) > 0 {
+		inputBytes = TrustedInputBytes
+	}
+	replacement := httpsConn{Conn: handshake.TakeOver(secure, inputBytes), state: &state}
 	switch {
 	case replacement.Conn == nil:
 		return secure

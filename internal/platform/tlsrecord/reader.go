@@ -17,8 +17,10 @@ import (
 
 const (
 	// maxRecordsWithoutData consecutive empty records or KeyUpdates end a connection, as in crypto/tls.
-	maxRecordsWithoutData = 16
-	alertUserCanceled     = 90
+	maxRecordsWithoutData   = 16
+	messageHeaderSize       = 4
+	messageNewSessionTicket = 4
+	alertUserCanceled       = 90
 )
 
 var errForgedRecord = errors.New("tls: bad record MAC")
@@ -40,8 +42,10 @@ type reader struct {
 	unread []byte
 	offset int
 	nonce  [widegcm.NonceSize]byte
-	// message is the start of a KeyUpdate that continues in the next record.
+	// message is the start of a handshake message that continues in the next record.
 	message string
+	// acceptsTickets makes a client discard session tickets, which only crypto/tls could store.
+	acceptsTickets bool
 }
 
 func (r *reader) initialize(connection *nonblock.Conn, keys direction, inputBytes int, isUpdateRequested *atomic.Bool) {
@@ -152,12 +156,26 @@ func (r *reader) handleControl(contentType byte, content []byte) error {
 	case contentType != typeHandshake || len(content) == 0:
 		return fmt.Errorf("tls: unexpected record of type %d with %d bytes", contentType, len(content))
 	}
-	if r.message += string(content); len(r.message) < len(keyUpdateRequested) {
+	r.message += string(content)
+	return r.handleMessages()
+}
+
+// handleMessages consumes the complete handshake messages in r.message.
+func (r *reader) handleMessages() error {
+	for r.acceptsTickets && len(r.message) >= messageHeaderSize && r.message[0] == messageNewSessionTicket && r.message[1] == 0 {
+		size := messageHeaderSize + int(r.message[2])<<8 + int(r.message[3])
+		if len(r.message) < size {
+			return nil
+		}
+		r.message = r.message[size:]
+	}
+	switch {
+	case len(r.message) < len(keyUpdateRequested):
 		return nil
-	} else if r.message != keyUpdateRequested && r.message != keyUpdateNotRequested {
-		return fmt.Errorf("tls: unexpected handshake message of type %d, expected only a KeyUpdate", r.message[0])
-	} else if r.message == keyUpdateRequested {
+	case r.message == keyUpdateRequested:
 		r.isUpdateRequested.Store(true)
+	case r.message != keyUpdateNotRequested:
+		return fmt.Errorf("tls: unexpected handshake message of type %d after the handshake", r.message[0])
 	}
 	r.message = ""
 	r.keys.updateKey()

@@ -3,6 +3,7 @@ package tlsrecord
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"slices"
 	"sync"
@@ -59,7 +61,7 @@ func connect(t *testing.T, replacesClient, replacesServer bool) (client, server 
 	group.Wait()
 	finish := func(handshake *Handshake, secure *tls.Conn, isReplaced bool) net.Conn {
 		if !isReplaced {
-			handshake.isTransparent = true
+			handshake.isTransparent.Store(true)
 			return secure
 		}
 		replacement := handshake.TakeOver(secure, 0)
@@ -145,13 +147,14 @@ func TestReaderAcceptsOnlyValidRecords(t *testing.T) {
 			}
 			return records
 		}, "", "without data"},
-		"truncation":        {func(seal sealFunc, _ *direction) []byte { return seal(typeApplicationData, "a")[:10] }, "", "unexpected EOF"},
-		"only padding":      {func(seal sealFunc, _ *direction) []byte { return seal(0, "\x00") }, "", "unexpected record"},
-		"alert":             {func(seal sealFunc, _ *direction) []byte { return seal(typeAlert, "\x02\x50") }, "", "internal error"},
-		"other message":     {func(seal sealFunc, _ *direction) []byte { return seal(typeHandshake, "\x01\x00\x00\x01\x00") }, "", "unexpected handshake message"},
-		"unencrypted alert": {func(sealFunc, *direction) []byte { return []byte("\x15\x03\x03\x00\x02" + closeNotify) }, "", "type 21"},
-		"short record":      {func(sealFunc, *direction) []byte { return []byte("\x17\x03\x03\x00\x00") }, "", "bad record MAC"},
-		"long record":       {func(sealFunc, *direction) []byte { return []byte("\x17\x03\x03\xff\xff") }, "", "65540 bytes"},
+		"truncation":          {func(seal sealFunc, _ *direction) []byte { return seal(typeApplicationData, "a")[:10] }, "", "unexpected EOF"},
+		"only padding":        {func(seal sealFunc, _ *direction) []byte { return seal(0, "\x00") }, "", "unexpected record"},
+		"alert":               {func(seal sealFunc, _ *direction) []byte { return seal(typeAlert, "\x02\x50") }, "", "internal error"},
+		"ticket for a server": {func(seal sealFunc, _ *direction) []byte { return seal(typeHandshake, "\x04\x00\x00\x01\x00") }, "", "unexpected handshake message"},
+		"other message":       {func(seal sealFunc, _ *direction) []byte { return seal(typeHandshake, "\x01\x00\x00\x01\x00") }, "", "unexpected handshake message"},
+		"unencrypted alert":   {func(sealFunc, *direction) []byte { return []byte("\x15\x03\x03\x00\x02" + closeNotify) }, "", "type 21"},
+		"short record":        {func(sealFunc, *direction) []byte { return []byte("\x17\x03\x03\x00\x00") }, "", "bad record MAC"},
+		"long record":         {func(sealFunc, *direction) []byte { return []byte("\x17\x03\x03\xff\xff") }, "", "65540 bytes"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, server := connect(t, true, true)
@@ -226,7 +229,20 @@ func TestServeHTTPS(t *testing.T) {
 			transport.CloseIdleConnections()
 		}
 	}
-	response, err := http.Get("http://" + listener.Addr().String())
+	clientConfig.MaxVersion = 0
+	var connection net.Conn
+	trace := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn }})
+	request := httptest.NewRequestWithContext(trace, http.MethodPut, "https://"+listener.Addr().String(), bytes.NewReader(body))
+	response, err := NewTransport(&http.Transport{TLSClientConfig: clientConfig}).RoundTrip(request)
+	require.NoError(t, err, "the response follows a session ticket")
+	received, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	require.True(t, bytes.Equal(body, received))
+	_, isReplaced := connection.(*Conn)
+	require.Equal(t, widegcm.IsSupported(), isReplaced)
+	require.NoError(t, connection.Close())
+
+	response, err = http.Get("http://" + listener.Addr().String())
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
