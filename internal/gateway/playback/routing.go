@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/shedding"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 )
@@ -33,6 +34,11 @@ func (s *Server) Serve(writer http.ResponseWriter, request *http.Request) error 
 }
 
 func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForwarded bool) (err error) {
+	if !isForwarded {
+		paced := shedding.NewWriter(writer)
+		defer paced.Finish(request.Context())
+		writer = paced
+	}
 	access := &grant{server: s, request: request, lease: takedown.Lease{CommitOrder: takedown.UnknownCommitOrder, TrackedAt: time.Now()}}
 	guard := access.newGuard(writer)
 	defer guard.Finish(&err)
