@@ -48,8 +48,8 @@ var mutants = []mutant{
 		testPackage: "./internal/controller", testName: "TestExtraCopyIsKeptWhileItsHomeIsCorrupt",
 	},
 	{
-		name: "no-commit-order", file: "internal/metadata/catalog/current.go",
-		original: "successor.OrderAfter(v.record, now)", replacement: "",
+		name: "no-commit-order", file: "internal/metadata/videostate/apply.go",
+		original: "successor.OrderAfter(t.Current, t.Now)", replacement: "",
 		testPackage: "./internal/controller/recovery", testName: "TestRebuildReproducesRandomHistories",
 	},
 	{
