@@ -40,6 +40,8 @@ paths:
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: source_name, in: query, description: "The name from which the ID was derived. If the ID ends with its hash, searches find its words.", schema: {type: string}}
         - {name: entry, in: query, description: "The path in the tar archive of the playlist or MPD to serve. Without it, an archive with several possible titles gets 422, whose detail names the candidates.", schema: {type: string}}
+        - {name: available_from, in: query, description: "With this or available_until, the upload replaces the video's period. Otherwise it keeps it.", schema: {type: string, format: date-time}}
+        - {name: available_until, in: query, schema: {type: string, format: date-time}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
         description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS or DASH directory or of the parts of a title.
@@ -129,6 +131,7 @@ paths:
       parameters:
         - {name: type, in: query, description: The type mp4 gets 409 unless an MP4 or MOV file was uploaded., schema: {type: string, enum: [hls, dash, mp4, file], default: hls}}
         - {name: file, in: query, description: A public file of a package; only for the type file., schema: {type: string}}
+        - {name: preview, in: query, description: "The link works whatever the video's availability. It needs the scope upload or download too, and always expires.", schema: {type: boolean}}
         - {name: lifetime_seconds, in: query, description: "By default that of playback_path, and unlimited for the type file.", schema: {type: integer, minimum: 1, maximum: 316224000}}
       responses:
         "200":
@@ -418,6 +421,46 @@ paths:
         "204": {description: The video has no announcement any more.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/videos/{id}/availability:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getAvailability
+      summary: Get when viewers can play the video
+      responses:
+        "200": {$ref: "#/components/responses/Availability"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setPeriod
+      summary: Replace the period outside of which playback gets 403
+      description: Shortening it is a takedown. It does not end a withdrawal.
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Period"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Availability"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/withdraw:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    post:
+      operationId: withdrawVideo
+      summary: Refuse all playback until the video is published
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      responses:
+        "200": {$ref: "#/components/responses/Availability"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/publish:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    post:
+      operationId: publishVideo
+      summary: End a withdrawal, and remove the bounds that exclude the present
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      responses:
+        "200": {$ref: "#/components/responses/Availability"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/videos/{id}/schedule:
     parameters: [{$ref: "#/components/parameters/VideoID"}]
     get:
@@ -452,7 +495,7 @@ paths:
         - {$ref: "#/components/parameters/IfNotDeleted"}
         - {$ref: "#/components/parameters/IfPublicRevision"}
         - {$ref: "#/components/parameters/ReprDigest"}
-        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally entry, segment_bytes, source_name and public (one pattern per line). Other keys, such as filename, are ignored.", schema: {type: string}}
+        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally available_from, available_until, entry, segment_bytes, source_name and public (one pattern per line). Other keys, such as filename, are ignored.", schema: {type: string}}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
       responses:
@@ -728,6 +771,9 @@ components:
     TusResumable: {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
 
   responses:
+    Availability:
+      description: The availability of all versions of the video.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Availability"}}}
     Video:
       description: The record.
       content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}
@@ -765,6 +811,7 @@ components:
         duration_seconds: {type: number}
         segment_count: {type: integer}
         source_name: {type: string, description: "The file's name, if the ID was derived from it and cannot spell it."}
+        availability: {$ref: "#/components/schemas/Availability"}
         playback_path: {type: string, description: Signed and expiring; valid on every gateway. It is empty for a token with only the scopes delete and operate.}
         playback_expires_at: {type: string, format: date-time}
         dash_path: {type: string, description: "The playback path for DASH players. Absent in lists, and without an MPD."}
@@ -933,6 +980,18 @@ components:
       properties:
         videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
         cluster_id: {type: string, description: The same on all gateways of a cluster.}
+    Period:
+      type: object
+      properties:
+        from: {type: string, format: date-time, nullable: true}
+        until: {type: string, format: date-time, nullable: true}
+    Availability:
+      type: object
+      required: [state]
+      properties:
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        state: {type: string, enum: [available, scheduled, expired, withdrawn]}
     Premiere:
       type: object
       required: [starts_at, ramp_seconds, expected_viewers]

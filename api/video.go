@@ -14,6 +14,8 @@ type Video struct {
 	SegmentCount    int       `json:"segment_count"`
 	// SourceName is the file's name, if the ID was derived from it and cannot spell it.
 	SourceName string `json:"source_name,omitempty"`
+	// Availability is absent if viewers can play the video at any time.
+	Availability *Availability `json:"availability,omitempty"`
 	// PlaybackPath is signed, expires, and works on every gateway.
 	PlaybackPath      string    `json:"playback_path"`
 	PlaybackExpiresAt time.Time `json:"playback_expires_at,omitzero"`

@@ -18,11 +18,16 @@ type LinkOptions struct {
 	File string
 	// Lifetime is rounded up to seconds. Without it, an api.LinkFile does not expire.
 	Lifetime time.Duration
+	// Preview makes the link work whatever the video's availability. It needs the scope upload or download too.
+	Preview bool
 }
 
 // GetLink returns a signed path of a video.
 func (c *Client) GetLink(ctx context.Context, id string, options LinkOptions) (link *api.Link, err error) {
 	query := url.Values{"type": {string(options.Type)}, "file": {options.File}}
+	if options.Preview {
+		query.Set("preview", "true")
+	}
 	if options.Lifetime != 0 {
 		query.Set("lifetime_seconds", strconv.Itoa(int(math.Ceil(options.Lifetime.Seconds()))))
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -175,6 +176,7 @@ func (u *resumableUpload) encodeMetadata() (pairs []string) {
 		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"), "if_not_deleted": conditions.Get(api.IfNotDeletedHeader),
 		"source_name": video.SelectSourceName(u.id, u.options.SourceName), "if_public_revision": conditions.Get(api.IfPublicRevisionHeader),
 	}
+	maps.Copy(metadata, formatPeriodFields(u.options.Period))
 	if u.options.SegmentBytes != 0 {
 		metadata["segment_bytes"] = strconv.Itoa(u.options.SegmentBytes)
 	}

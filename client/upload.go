@@ -34,6 +34,8 @@ type UploadOptions struct {
 	SourceName string
 	// EntryPath names the playlist or MPD to serve, in an archive that has several titles.
 	EntryPath string
+	// Period replaces the video's in the transaction that commits the upload. The zero value keeps it.
+	Period api.Period
 	// OnProgress receives the number of bytes sent. It decreases when an attempt is repeated.
 	OnProgress func(sentBytes int64)
 }
@@ -130,6 +132,9 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, call request,
 	}
 	if options.EntryPath != "" {
 		query.Set("entry", options.EntryPath)
+	}
+	for name, bound := range formatPeriodFields(options.Period) {
+		query.Set(name, bound)
 	}
 	if options.SegmentBytes != 0 {
 		query.Set("segment_bytes", strconv.Itoa(options.SegmentBytes))

@@ -45,6 +45,10 @@ type commandLine struct {
 	Premiere  cli.PremiereCommand  `cmd:"" group:"Videos" help:"Announce or cancel a peak of demand for a video."`
 	Premieres cli.PremieresCommand `cmd:"" group:"Videos" help:"List the announced peaks of demand."`
 
+	Availability cli.AvailabilityCommand `cmd:"" group:"Videos" help:"Show or set the period in which viewers can play videos."`
+	Withdraw     cli.WithdrawCommand     `cmd:"" group:"Videos" help:"Stop all playback of videos, without deleting them."`
+	Publish      cli.PublishCommand      `cmd:"" group:"Videos" help:"Let viewers play withdrawn, scheduled or expired videos now."`
+
 	Status     admin.StatusCommand   `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
 	AtRisk     admin.AtRiskCommand   `cmd:"" group:"Operations" help:"List the videos that lack fragments or depend on one zone."`
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`

@@ -17,12 +17,13 @@ type LinkCommand struct {
 	MP4                bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
 	File               *string       `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
 	Lifetime           time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
+	Preview            bool          `help:"Let the link work while the video is withdrawn or outside its period."`
 	command.Connection `embed:""`
 }
 
 // Run prints a signed URL.
 func (c *LinkCommand) Run(ctx context.Context, connection *client.Client) error {
-	options := client.LinkOptions{Lifetime: c.Lifetime}
+	options := client.LinkOptions{Lifetime: c.Lifetime, Preview: c.Preview}
 	switch {
 	case c.DASH:
 		options.Type = api.LinkDASH

@@ -84,6 +84,9 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 		if record.SourceName != "" {
 			output.AddRow("Original name", strconv.Quote(record.SourceName))
 		}
+		if record.Availability != nil {
+			output.AddRow("Availability", command.FormatAvailability(record.Availability))
+		}
 		output.AddRow("Version", record.Version)
 		output.AddRow("Uploaded", command.FormatTime(record.CreatedAt))
 		output.AddRow("Size", fmt.Sprintf("%s (%d bytes)", command.FormatBytes(record.Size), record.Size))

@@ -57,6 +57,7 @@ func TestConsole(t *testing.T) {
 	t.Run("Library", f.testLibrary)
 	t.Run("UploadEditing", f.testUploadEditing)
 	t.Run("Replacement", f.testReplacement)
+	t.Run("Availability", f.testAvailability)
 	t.Run("BuiltInPlayer", func(t *testing.T) { f.testPlayer(t, "built-in", nil) })
 	t.Run("HLSPlayer", func(t *testing.T) { f.testPlayer(t, "hls.js", testbrowser.ReadHLSScript(t)) })
 	t.Run("AudioMenu", f.testAudioMenu)

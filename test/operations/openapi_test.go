@@ -116,6 +116,10 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
 		call(operationID, http.StatusOK, "", "")
 	}
+	call("setPeriod", http.StatusOK, "", `{"from": "2200-01-01T00:00:00Z"}`)
+	for _, operationID := range []string{"getAvailability", "getVideo", "withdrawVideo", "publishVideo"} {
+		call(operationID, http.StatusOK, "", "")
+	}
 	call("getLink", http.StatusOK, "?lifetime_seconds=60", "")
 	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")
 	call("announcePremiere", http.StatusOK, "", `{"starts_at": "`+time.Now().Add(24*time.Hour).Format(time.RFC3339)+`", "ramp_seconds": 600, "expected_viewers": 5}`)

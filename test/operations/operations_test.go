@@ -45,6 +45,7 @@ func TestOperations(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 13, Gateways: 2, AllowInjection: true})
 	t.Run("VideoCommands", f.testVideoCommands)
+	t.Run("AvailabilityCommands", f.testAvailabilityCommands)
 	t.Run("DirectoryUpload", f.testDirectoryUpload)
 	t.Run("CommandErrors", f.testCommandErrors)
 	t.Run("NodeCommands", f.testNodeCommands)

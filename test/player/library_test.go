@@ -51,7 +51,7 @@ func TestDASHSubtitlesTitlesAndDRMPlay(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T){
 		"EmbeddedSubtitles": e.testEmbeddedSubtitles, "Title": e.testTitle, "KeyServer": e.testKeyServer, "ClearKey": e.testClearKey,
-		"TrackRoles": e.testTrackRoles, "LongGOP": e.testLongGOP, "OnDemandWebM": e.testOnDemandWebM,
+		"TrackRoles": e.testTrackRoles, "LongGOP": e.testLongGOP, "OnDemandWebM": e.testOnDemandWebM, "Period": e.testPeriod,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}

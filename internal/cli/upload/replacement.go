@@ -41,7 +41,7 @@ func (c *Command) findIdentical(ctx context.Context, connection *client.Client, 
 		return nil, false, nil
 	}
 	identical, err = connection.FindIdentical(ctx, id, input, input.Size)
-	if isSkipped = canSkip && identical != nil; isSkipped {
+	if isSkipped = canSkip && identical != nil && c.hasSamePeriod(identical); isSkipped {
 		err = connection.ConfirmVideo(ctx, identical)
 	}
 	if isSkipped && err == nil && len(c.Public) > 0 {
@@ -59,4 +59,9 @@ func (c *Command) explainRefusal(id string, err error) error {
 		alternative = "--prefix to derive another ID"
 	}
 	return fmt.Errorf("video %q already exists and was kept: pass --replace to replace it, or %s", id, alternative)
+}
+
+// hasSamePeriod reports whether the upload would leave the period of stored unchanged.
+func (c *Command) hasSamePeriod(stored *api.Video) bool {
+	return !c.Period.HasBound() || stored.Availability != nil && stored.Availability.From.Equal(c.Period.From) && stored.Availability.Until.Equal(c.Period.Until)
 }

@@ -24,20 +24,21 @@ import (
 
 // Command is `vodstore upload`.
 type Command struct {
-	IDOrPath           string        `arg:"" name:"id-or-path" help:"Video ID. With one argument, the path; IDs are then derived from file names."`
-	Path               string        `arg:"" optional:"" type:"nonempty" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
-	Prefix             string        `help:"Prefix of the IDs that are derived from file names."`
-	KeepExtension      bool          `help:"Keep the file name's extension in derived IDs."`
-	Parallel           int           `default:"8" help:"Number of concurrent uploads from a directory."`
-	Parts              bool          `help:"Combine the renditions, audio files and subtitles in the directory in one title."`
-	Entry              string        `placeholder:"PATH" help:"The playlist or MPD to serve, relative to a directory or tar archive that has several titles."`
-	Complete           []string      `sep:"none" placeholder:"PATTERN" help:"Files or directories whose titles are complete, although they look like renditions or segments. Repeatable."`
-	Force              bool          `help:"Upload even if the same bytes are already stored under the ID."`
-	Replace            *bool         `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
-	IfVersion          *string       `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
-	Public             []string      `sep:"none" placeholder:"PATTERN" help:"File or directory of a package that viewers may fetch although no playlist references it. Repeatable."`
-	SegmentBytes       bytesize.Size `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
-	ResumableBytes     bytesize.Size `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
+	IDOrPath           string              `arg:"" name:"id-or-path" help:"Video ID. With one argument, the path; IDs are then derived from file names."`
+	Path               string              `arg:"" optional:"" type:"nonempty" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
+	Prefix             string              `help:"Prefix of the IDs that are derived from file names."`
+	KeepExtension      bool                `help:"Keep the file name's extension in derived IDs."`
+	Parallel           int                 `default:"8" help:"Number of concurrent uploads from a directory."`
+	Parts              bool                `help:"Combine the renditions, audio files and subtitles in the directory in one title."`
+	Entry              string              `placeholder:"PATH" help:"The playlist or MPD to serve, relative to a directory or tar archive that has several titles."`
+	Complete           []string            `sep:"none" placeholder:"PATTERN" help:"Files or directories whose titles are complete, although they look like renditions or segments. Repeatable."`
+	Force              bool                `help:"Upload even if the same bytes are already stored under the ID."`
+	Replace            *bool               `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
+	IfVersion          *string             `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
+	Public             []string            `sep:"none" placeholder:"PATTERN" help:"File or directory of a package that viewers may fetch although no playlist references it. Repeatable."`
+	SegmentBytes       bytesize.Size       `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
+	ResumableBytes     bytesize.Size       `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
+	Period             command.PeriodFlags `embed:"" prefix:"available-"`
 	command.Connection `embed:""`
 }
 
@@ -193,7 +194,7 @@ func (c *Command) SendSource(ctx context.Context, connection *client.Client, dis
 	}
 	updateBar, removeBar := display.AddBar(job.ID, input.Size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, SourceName: job.sourceName, EntryPath: job.EntryPath}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, SourceName: job.sourceName, EntryPath: job.EntryPath, Period: api.Period(c.Period)}
 	options.OnProgress = func(sentBytes int64) {
 		input.RecordProgress(sentBytes)
 		updateBar(sentBytes)

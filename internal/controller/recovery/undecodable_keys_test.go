@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 
@@ -119,9 +118,6 @@ func TestNodesAreListedBesideAnUndecodableRegistration(t *testing.T) {
 		f.restoreWithUndecodableKey(f.writeBackup(), "n/damaged")
 		_, err = f.catalog.ListNodes(f.Context())
 	})
-	if errors.As(err, new(*schema.DecodeError)) {
-		t.Skip("known issue undecodable_key_stops_loops: an undecodable registration fails the listing of nodes until a rebuild removes it")
-	}
 	require.NoError(t, err)
 }
 

@@ -4,6 +4,10 @@ declare namespace Api {
     id: string; source_name?: string; version: string; created_at: string; size: number; sha256: string;
     duration_seconds: number; segment_count: number; playback_path: string; playback_expires_at: string;
     fragments: string[][]; replicas?: string[]; replica_bytes?: number; warnings?: string[]; replaced?: Version;
+    availability?: Availability;
+  }
+  interface Availability {
+    state: "available" | "scheduled" | "expired" | "withdrawn"; from?: string; until?: string;
   }
   interface SearchResult {
     videos: Video[]; scanned_count: number; next_after?: string;

@@ -202,7 +202,7 @@ func (u *upload) enforceWriteTimeout(ctx context.Context, source io.ReaderAt, ca
 // commit repeats the transaction while its outcome is unknown.
 func (u *upload) commit(ctx context.Context, request Request) (replaced *video.Record, err error) {
 	defer u.commits.enter(ctx, u.record.ID)()
-	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns, KeepsPublicPatterns: request.KeepsPublicPatterns}
+	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns, KeepsPublicPatterns: request.KeepsPublicPatterns, Period: request.Period}
 	err = resolveOutcome(ctx, func(ctx context.Context) (err error) {
 		replaced, err = u.Catalog.CommitUploadWithOptions(ctx, &u.record, options)
 		return err

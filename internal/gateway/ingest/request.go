@@ -25,6 +25,19 @@ type Request struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the version that the upload replaces.
 	KeepsPublicPatterns bool
+	// Period is nil if the video keeps its own.
+	Period *video.Period
+}
+
+// ParsePeriod sets r.Period, unless both bounds are "".
+func (r *Request) ParsePeriod(from, until string) *api.Problem {
+	period, err := video.ParsePeriod(from, until)
+	if err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	} else if from != "" || until != "" {
+		r.Period = &period
+	}
+	return nil
 }
 
 // Result is a committed upload.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
@@ -51,7 +50,7 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 func (s *Server) authorizeStart(writer http.ResponseWriter, request *http.Request, claims signing.Claims) error {
 	ctx, cancel := context.WithTimeout(request.Context(), authorizationTimeout)
 	defer cancel()
-	_, err := s.getSignedVideo(ctx, claims)
+	_, err := s.getAvailableVideo(ctx, claims)
 	if errors.Is(err, kv.ErrNotFound) {
 		return api.NewProblem(http.StatusForbidden, "video %q has been deleted", claims.ID)
 	} else if err == nil {
@@ -73,7 +72,7 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 	}
-	check := func() error { return s.checkResource(ctx, claims.Reference, resourcePath) }
+	check := func() error { return s.checkResource(ctx, claims, resourcePath) }
 	if version != nil && !s.files.mayBeHidden(version, resourcePath) {
 		err = check()
 	} else {
@@ -92,11 +91,14 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 	return err
 }
 
-// checkResource fails for a removed version, and for a hidden file, which a proxy may have cached while it was public.
-func (s *Server) checkResource(ctx context.Context, reference video.Reference, resourcePath string) error {
-	version, err := s.Versions.OpenReference(ctx, reference, time.Now())
+// checkResource fails for a removed or unavailable version, and for a hidden file, which a proxy may have cached while it was public.
+func (s *Server) checkResource(ctx context.Context, claims signing.Claims, resourcePath string) error {
+	version, err := s.Versions.OpenReference(ctx, claims.Reference, time.Now())
 	if err == nil {
-		err = s.Versions.Takedowns.CheckEvidenceAge(ctx, reference, version.GetPlacement().GetCommitOrder(), maxAuthorizationEvidenceAge)
+		err = s.Versions.CheckEvidence(ctx, version, maxAuthorizationEvidenceAge)
+	}
+	if err == nil {
+		err = s.checkOpenVersion(ctx, claims, version)
 	}
 	if err != nil || version.Layout.Manifest.Package == nil {
 		return err

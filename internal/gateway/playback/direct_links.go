@@ -67,23 +67,24 @@ func (l *directLink) getImagesReference(trackToken string) video.Reference {
 	return video.Reference{ID: l.id + "/images/" + trackToken}
 }
 
-func (s *Server) signDirectLink(record *video.Record, linkType api.LinkType, name string, expiresAt time.Time) string {
+func (s *Server) signDirectLink(record *video.Record, linkType api.LinkType, name string, terms linkTerms) string {
 	link := directLink{id: record.ID, linkType: linkType, name: name}
-	token := s.signVideoToken(record, link.getSignedReference(), expiresAt)
+	token := s.signVideoToken(record, link.getSignedReference(), terms)
 	if slices.Contains(thumbnailTrackExtensions, strings.ToLower(path.Ext(name))) && s.Catalog.GetFormatLevel() >= imagesTokenFormatLevel {
-		token += "." + s.signVideoToken(record, link.getImagesReference(token), expiresAt)
+		token += "." + s.signVideoToken(record, link.getImagesReference(token), terms)
 	}
 	return fmt.Sprintf("%s%s/%s/%s/%s", PathPrefix, record.ID, linkType, token, hls.EscapePath(name))
 }
 
 // signMP4Path names the version: a player requests many ranges, which must be of one file.
-func (s *Server) signMP4Path(record *video.Record, expiresAt time.Time) string {
-	return s.signDirectLink(record, api.LinkMP4, record.Version.String()+mp4Suffix, expiresAt)
+func (s *Server) signMP4Path(record *video.Record, terms linkTerms) string {
+	return s.signDirectLink(record, api.LinkMP4, record.Version.String()+mp4Suffix, terms)
 }
 
 // signFilePath returns a path that follows overwrites. A zero expiresAt means no expiry.
-func (s *Server) signFilePath(record *video.Record, filePath string, expiresAt time.Time) string {
-	return s.signDirectLink(record, api.LinkFile, filePath, cmp.Or(expiresAt, noExpiry))
+func (s *Server) signFilePath(record *video.Record, filePath string, terms linkTerms) string {
+	terms.expiresAt = cmp.Or(terms.expiresAt, noExpiry)
+	return s.signDirectLink(record, api.LinkFile, filePath, terms)
 }
 
 // IsDirectLink reports whether urlPath has the form of an MP4 link or a file link.
@@ -132,6 +133,9 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	placement, err := s.Catalog.GetVersion(request.Context(), claims.Reference)
+	if err == nil {
+		err = s.checkAvailability(claims, placement.Availability)
+	}
 	if err != nil {
 		return err
 	}
@@ -155,7 +159,7 @@ func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entity
 	if err != nil {
 		return err
 	}
-	placement, err := s.getSignedVideo(ctx, claims)
+	placement, err := s.getAvailableVideo(ctx, claims)
 	if err != nil {
 		return err
 	}
@@ -192,7 +196,7 @@ func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entity
 	return api.NewProblem(http.StatusServiceUnavailable, "the playlists of video %q, which may reference the file %.200q, are unavailable", link.id, link.name)
 }
 
-// setFileCacheControl lets no cache keep a response beyond remaining, the lifetime of its link.
+// setFileCacheControl lets no cache keep a response beyond remaining, the lifetime of its link and period.
 func setFileCacheControl(header http.Header, request *http.Request, remaining time.Duration) {
 	seconds := max(int64(remaining/time.Second), 0)
 	header.Set("Cache-Control", fmt.Sprintf("public, max-age=%d, s-maxage=%d", min(seconds, privateCacheSeconds), min(seconds, sharedCacheSeconds)))
@@ -204,21 +208,21 @@ func setFileCacheControl(header http.Header, request *http.Request, remaining ti
 
 func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) (err error) {
 	ctx, header, startedAt := request.Context(), writer.Header(), time.Now()
-	placement, err := s.getSignedVideo(ctx, claims)
+	placement, err := s.getAvailableVideo(ctx, claims)
 	if err != nil {
 		return err
 	}
 	if err := s.checkFileIsPublic(ctx, placement, filePath); err != nil {
 		return err
 	}
-	entityTag := placement.GetPublicVersion().FormatEntityTag()
+	entityTag, cacheableUntil := placement.GetPublicVersion().FormatEntityTag(), limitToPeriod(claims.ExpiresAt, claims, placement.Availability.Period)
 	if request.Header.Get("If-None-Match") == entityTag { // A cache's revalidation does not open the file.
 		if err := s.checkUnopenedFile(ctx, placement, filePath); err != nil {
 			return err
 		}
 	}
 	header["Etag"], header["Content-Security-Policy"] = []string{entityTag}, sandboxDocument
-	setFileCacheControl(header, request, claims.ExpiresAt.Sub(s.Catalog.Now()))
+	setFileCacheControl(header, request, cacheableUntil.Sub(s.Catalog.Now()))
 	if request.Header.Get("If-None-Match") == entityTag {
 		writer.WriteHeader(http.StatusNotModified)
 		return nil
@@ -228,7 +232,7 @@ func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	header.Set("Content-Type", resource.ContentType)
-	setFileCacheControl(header, request, claims.ExpiresAt.Sub(s.Catalog.Now())) // Opening the version may have been slow.
+	setFileCacheControl(header, request, cacheableUntil.Sub(s.Catalog.Now())) // Opening the version may have been slow.
 	access := &grant{server: s, request: request, lease: takedown.NewLease(&placement.Record, startedAt)}
 	access.requirePublicFile(func(ctx context.Context) error {
 		return cmp.Or(s.checkFileIsPublic(ctx, placement, filePath), s.checkReferencedFile(ctx, version, filePath))

@@ -50,7 +50,7 @@ func TestOpenResponseIsNotApprovedWithoutManifest(t *testing.T) {
 		server.Versions = versions.NewTable(server.Catalog, reader, 1<<20, nil)
 		record := commitPublicVersion(t, server)
 		require.NoError(t, server.Catalog.SetPublicPatterns(t.Context(), "film", video.Precondition{}, []string{"*"}))
-		_, err := requestLink(server, http.MethodHead, server.signFilePath(record, "content.key", time.Time{}), openResponseHeader, record)
+		_, err := requestLink(server, http.MethodHead, server.signFilePath(record, "content.key", linkTerms{}), openResponseHeader, record)
 		time.Sleep(2 * time.Minute) // The read outlasts the request.
 		var problem *api.Problem
 		require.ErrorAs(t, err, &problem)
@@ -62,7 +62,7 @@ func TestOnlyTakedownEndsOpenFileLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newLinkServer(t)
 		record := commitPublicVersion(t, server)
-		linkPath := server.signFilePath(record, "poster.jpg", time.Now().Add(time.Second))
+		linkPath := server.signFilePath(record, "poster.jpg", linkTerms{expiresAt: time.Now().Add(time.Second)})
 		requireStatus := func(expected int, method string, record *video.Record) {
 			t.Helper()
 			recorder, err := requestLink(server, method, linkPath, "Vodstore-Open-Response", record)
@@ -103,7 +103,7 @@ func TestFileLinkIsNotCachedBeyondExpiry(t *testing.T) {
 			time.Now().Add(time.Minute):     "public, max-age=59, s-maxage=8",
 			time.Now().Add(3 * time.Second): "public, max-age=2, s-maxage=2",
 		} {
-			recorder, err := requestLink(server, http.MethodGet, server.signFilePath(record, "poster.jpg", expiresAt), "If-None-Match", record)
+			recorder, err := requestLink(server, http.MethodGet, server.signFilePath(record, "poster.jpg", linkTerms{expiresAt: expiresAt}), "If-None-Match", record)
 			require.NoError(t, err)
 			require.Equal(t, expected, recorder.Header().Get("Cache-Control"))
 		}
@@ -131,7 +131,7 @@ func TestLinkOfAThumbnailTrackCoversOnlyImages(t *testing.T) {
 		server := newLinkServer(t)
 		record := commitPublicVersion(t, server)
 		isValid := func(linkedName, requestedName string) bool {
-			link, _ := parseDirectLink(strings.Replace(server.signFilePath(record, linkedName, time.Time{}), linkedName, requestedName, 1))
+			link, _ := parseDirectLink(strings.Replace(server.signFilePath(record, linkedName, linkTerms{}), linkedName, requestedName, 1))
 			_, err := server.verifyDirectLink(&link, time.Now())
 			return err == nil
 		}
@@ -142,7 +142,7 @@ func TestLinkOfAThumbnailTrackCoversOnlyImages(t *testing.T) {
 		}
 		require.False(t, isValid("poster.jpg", "sprite.jpg"))
 
-		link, _ := parseDirectLink(server.signFilePath(record, "track.vtt", time.Time{}))
+		link, _ := parseDirectLink(server.signFilePath(record, "track.vtt", linkTerms{}))
 		trackToken, imagesToken, _ := strings.Cut(link.token, ".")
 		for _, link.name = range []string{"track.vtt", "sprite.jpg"} {
 			for _, link.token = range []string{trackToken + ".A", "." + imagesToken, imagesToken + "." + imagesToken} {

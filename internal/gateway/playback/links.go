@@ -13,21 +13,22 @@ import (
 )
 
 // IssueLink signs a path. A lifetime of 0 is the default of its type.
-func (s *Server) IssueLink(ctx context.Context, placement *video.Placement, linkType api.LinkType, filePath string, lifetime time.Duration) (link api.Link, err error) {
+func (s *Server) IssueLink(ctx context.Context, placement *video.Placement, linkType api.LinkType, filePath string, lifetime time.Duration, isPreview bool) (link api.Link, err error) {
 	// A token's expiry is in whole seconds, so it is rounded up.
 	link.ExpiresAt = s.Catalog.Now().UTC().Add(cmp.Or(lifetime, s.PlaybackPathLifetime) + time.Second - 1).Truncate(time.Second)
+	if linkType == api.LinkFile && lifetime == 0 && !isPreview {
+		link.ExpiresAt = time.Time{}
+	}
+	terms := linkTerms{link.ExpiresAt, isPreview}
 	switch linkType {
 	case api.LinkHLS:
-		link.Path = s.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)
+		link.Path = s.signPlaybackLink(&placement.Record, terms)
 	case api.LinkDASH:
-		link.Path, err = formatDASHPath(s.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)), s.checkMPD(ctx, placement)
+		link.Path, err = formatDASHPath(s.signPlaybackLink(&placement.Record, terms)), s.checkMPD(ctx, placement)
 	case api.LinkMP4:
-		link.Path, err = s.signMP4Path(&placement.Record, link.ExpiresAt), s.checkMP4Source(ctx, placement)
+		link.Path, err = s.signMP4Path(&placement.Record, terms), s.checkMP4Source(ctx, placement)
 	case api.LinkFile:
-		if lifetime == 0 {
-			link.ExpiresAt = time.Time{}
-		}
-		link.Path = s.signFilePath(&placement.Record, filePath, link.ExpiresAt)
+		link.Path = s.signFilePath(&placement.Record, filePath, terms)
 		if err = s.checkFileIsPublic(ctx, placement, filePath); err == nil {
 			_, _, err = s.openPackageFile(ctx, placement, filePath)
 		}

@@ -23,19 +23,34 @@ const (
 	playbackSuffix = ".m3u8"
 )
 
+// linkTerms are the claims that the issuer of a link chooses.
+type linkTerms struct {
+	expiresAt time.Time
+	isPreview bool
+}
+
 // SignPlaybackPath returns a path with the default lifetime.
 func (s *Server) SignPlaybackPath(record *video.Record) (path string, expiresAt time.Time) {
 	expiresAt = s.Catalog.Now().Add(s.PlaybackPathLifetime)
-	return s.signPlaybackPathUntil(record, expiresAt), expiresAt
+	return s.signPlaybackLink(record, linkTerms{expiresAt: expiresAt}), expiresAt
 }
 
-func (s *Server) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
-	return PathPrefix + record.ID + "/" + s.signVideoToken(record, video.Reference{ID: record.ID}, expiresAt) + playbackSuffix
+func (s *Server) signPlaybackLink(record *video.Record, terms linkTerms) string {
+	return PathPrefix + record.ID + "/" + s.signVideoToken(record, video.Reference{ID: record.ID}, terms) + playbackSuffix
 }
 
 // signVideoToken returns a token for getSignedVideo, whose signature covers signed.
-func (s *Server) signVideoToken(record *video.Record, signed video.Reference, expiresAt time.Time) string {
-	return s.GetSigningKeys().Sign(signing.Claims{Reference: signed, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt, AreDeletesRecorded: true})
+func (s *Server) signVideoToken(record *video.Record, signed video.Reference, terms linkTerms) string {
+	return s.GetSigningKeys().Sign(signing.Claims{Reference: signed, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: terms.expiresAt, IsPreview: terms.isPreview, AreDeletesRecorded: true})
+}
+
+// getAvailableVideo is getSignedVideo for a video that claims may play now.
+func (s *Server) getAvailableVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
+	placement, err := s.getSignedVideo(ctx, claims)
+	if err != nil {
+		return nil, err
+	}
+	return placement, s.checkAvailability(claims, placement.Availability)
 }
 
 // getSignedVideo returns the current version of the video for which a path was issued. It follows overwrites, but no delete.
@@ -56,9 +71,11 @@ func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*vi
 	return placement, err
 }
 
-// signStream returns a new stream's URI prefix, relative to the playback path.
-func (s *Server) signStream(streamID uint64, record *video.Record, urlVersion video.Version) (uriPrefix string) {
-	claims := signing.Claims{Reference: record.Reference(), StreamID: streamID, ExpiresAt: s.Catalog.Now().Add(s.StreamLifetime)}
+// signStream returns a new stream's URI prefix, relative to the playback path of start. An edge that checks
+// only the token applies the end of the period through its expiry.
+func (s *Server) signStream(start signing.Claims, streamID uint64, record *video.Record, urlVersion video.Version) (uriPrefix string) {
+	claims := signing.Claims{Reference: record.Reference(), StreamID: streamID, IsPreview: start.IsPreview}
+	claims.ExpiresAt = limitToPeriod(s.Catalog.Now().Add(s.StreamLifetime), start, record.Availability.Period)
 	uriPrefix = urlVersion.String() + "/"
 	if urlVersion != record.Version {
 		claims.Reference, uriPrefix = bindOrigin(record.ID, urlVersion, record.Version), uriPrefix+record.Version.String()+"."

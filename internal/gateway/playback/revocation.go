@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 )
 
@@ -15,7 +16,7 @@ const (
 	minPublicFileCheckTimeout = time.Second
 )
 
-// grant is what allowed a response: its signing key, its version and, for some files, the public patterns.
+// grant is what allowed a response: its signing key, its version, its availability and, for some files, the public patterns.
 type grant struct {
 	server  *Server
 	request *http.Request
@@ -35,10 +36,14 @@ func (g *grant) requirePublicFile(checkFile func(context.Context) error) {
 
 func (g *grant) checkAccess() error {
 	ctx := g.request.Context()
-	if err := g.checkSigningKey(); err != nil {
+	claims, err := g.checkSigningKey()
+	if err != nil {
 		return err
 	}
-	if err := g.server.Versions.Takedowns.RenewLease(ctx, &g.lease); err != nil || g.checkFile == nil || time.Since(g.publicAt) < publicFileCheckInterval {
+	if err := g.server.Versions.Takedowns.RenewLease(ctx, &g.lease); err != nil {
+		return err
+	}
+	if err := g.server.checkAvailability(claims, g.lease.Availability); err != nil || g.checkFile == nil || time.Since(g.publicAt) < publicFileCheckInterval {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(takedown.MaxEvidenceAge-time.Since(g.publicAt), minPublicFileCheckTimeout))
@@ -48,11 +53,11 @@ func (g *grant) checkAccess() error {
 }
 
 // checkSigningKey lets a response outlast the expiry of its token.
-func (g *grant) checkSigningKey() (err error) {
+func (g *grant) checkSigningKey() (claims signing.Claims, err error) {
 	if link, isDirect := parseDirectLink(g.request.URL.Path); isDirect {
-		_, err = g.server.verifyDirectLink(&link, time.Time{})
+		claims, err = g.server.verifyDirectLink(&link, time.Time{})
 	} else {
-		_, _, err = g.server.verifyPath(g.request.URL.Path, time.Time{})
+		claims, _, err = g.server.verifyPath(g.request.URL.Path, time.Time{})
 	}
-	return err
+	return claims, err
 }

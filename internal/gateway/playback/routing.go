@@ -23,7 +23,6 @@ const ExposedHeaders = "Retry-After, Content-Range, ETag, CMSD-Dynamic"
 var (
 	anyOrigin       = []string{"*"}
 	exposedHeaders  = []string{ExposedHeaders}
-	immutable       = []string{"public, max-age=86400, immutable"}
 	noSniff         = []string{"nosniff"}
 	sandboxDocument = []string{"sandbox"}
 )
@@ -84,6 +83,9 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 		openVersion = s.openForwarded
 	}
 	version, err := openVersion(request.Context(), claims.Reference, now)
+	if err == nil {
+		err = s.checkOpenVersion(request.Context(), claims, version)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +93,7 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 	if err != nil {
 		return nil, err
 	}
-	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, immutable
+	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, s.formatStreamCacheControl(claims, version.GetPlacement().Availability.Period)
 	if version.Layout.Manifest.Package != nil {
 		// A package may contain any file, and shares its origin with the console.
 		header["X-Content-Type-Options"], header["Content-Security-Policy"] = noSniff, sandboxDocument
@@ -113,7 +115,7 @@ func (s *Server) resolveResource(access *grant, version *versions.Version, resou
 		ctx, cancel = context.WithTimeout(ctx, forwardedLookupTimeout)
 		defer cancel()
 	}
-	access.lease.CommitOrder = version.GetPlacement().GetCommitOrder()
+	access.lease.SetPlacement(version.GetPlacement())
 	resource, err := s.files.resolve(ctx, version, resourcePath)
 	if err == nil && resource.Kind == hls.KindOther && s.files.mayBeHidden(version, resourcePath) {
 		if isForwarded {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/selection"
@@ -60,6 +62,9 @@ type Server struct {
 
 	lacksDescriptors atomic.Bool
 
+	availabilityLookups singleflight.Group
+	unavailableRefusals prometheus.Counter
+
 	pinMutex sync.Mutex // orders a video request and an audio request that have shared a read
 }
 
@@ -76,6 +81,7 @@ func NewServer(config Config) *Server {
 	s.shedder = shedding.NewShedder(time.Now, rand.Float64)
 	s.mpdMemory = references.NewMemory(config.MPDMemoryBytes)
 	s.metrics = newMetrics(s)
+	s.unavailableRefusals = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "unavailable_refusals_total", Help: "Requests for a video that is withdrawn or outside its period."})
 	return s
 }
 

@@ -12,7 +12,7 @@ import (
 // startStream is the only request that admission may refuse.
 func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time) error {
 	s.Versions.CatalogLookups.Inc()
-	placement, err := s.getSignedVideo(request.Context(), claims)
+	placement, err := s.getAvailableVideo(request.Context(), claims)
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	streamID := s.Forwarder.NewStreamID(request)
-	uriPrefix := s.signStream(streamID, &placement.Record, getURLVersion(version))
+	uriPrefix := s.signStream(claims, streamID, &placement.Record, getURLVersion(version))
 	contentType, pieces, err := s.renderStart(request, version, uriPrefix)
 	if err != nil {
 		return err

@@ -14,26 +14,30 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
+// commonPatterns are allowed by every scope.
+var commonPatterns = []string{"GET /v1/videos/{id}", "GET /v1/videos/{id}/availability"}
+
 // patternsByScope lists the route patterns that each scope allows. An entry without a method allows
 // every method of that route. A route that is not listed needs a token with full access.
 var patternsByScope = map[credentials.Scope][]string{
-	credentials.ScopeLinks: {"GET /v1/videos/{id}", "/v1/videos/{id}/link"},
+	credentials.ScopeLinks: {"/v1/videos/{id}/link"},
 	credentials.ScopeUpload: {
-		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id", "/v1/origins",
+		"GET /v1/videos", "/v1/search", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id", "/v1/origins",
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
+		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "/v1/videos/{id}/source", "/v1/changes"},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "/v1/videos/{id}/source", "/v1/changes"},
 	credentials.ScopeDelete: {
-		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "DELETE /v1/videos/{id}",
+		"GET /v1/videos", "/v1/search", "DELETE /v1/videos/{id}", "/v1/videos/{id}/withdraw",
 		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes",
 	},
 	credentials.ScopeErase: {
-		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}",
+		"GET /v1/videos", "/v1/search",
 		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions", "/v1/trash", "/v1/trash/{id}", "/v1/changes",
 	},
 	credentials.ScopeOperate: {
-		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
 		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
 		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/view-counts", "/v1/trash", "/v1/changes",
@@ -46,7 +50,7 @@ type principal secrets.TokenHolder
 func (p principal) isAllowed(pattern string) bool {
 	_, route, _ := strings.Cut(pattern, " ")
 	return p.HasFullAccess || slices.ContainsFunc(p.Scopes, func(scope credentials.Scope) bool {
-		return slices.Contains(patternsByScope[scope], pattern) || slices.Contains(patternsByScope[scope], route)
+		return slices.Contains(commonPatterns, pattern) || slices.Contains(patternsByScope[scope], pattern) || slices.Contains(patternsByScope[scope], route)
 	})
 }
 

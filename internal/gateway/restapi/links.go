@@ -24,11 +24,15 @@ func (s *Server) getLink(writer http.ResponseWriter, request *http.Request, id s
 	case (linkType == api.LinkFile) != (filePath != ""):
 		return api.NewProblem(http.StatusBadRequest, "type is %.40q and file is %.200q, expected a file with the type \"file\" and with no other", linkType, filePath)
 	}
+	isPreview := *cmp.Or(getBooleanParameter(query, "preview"), new(false))
+	if err := s.getCaller(request).checkPreviewAccess(); isPreview && err != nil {
+		return err
+	}
 	placement, err := s.Catalog.GetVideo(ctx, id)
 	if err != nil {
 		return err
 	}
-	link, err := s.Videos.Playback.IssueLink(ctx, placement, linkType, filePath, time.Duration(seconds)*time.Second)
+	link, err := s.Videos.Playback.IssueLink(ctx, placement, linkType, filePath, time.Duration(seconds)*time.Second, isPreview)
 	if err != nil {
 		return err
 	}

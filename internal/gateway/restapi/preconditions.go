@@ -69,6 +69,9 @@ func (s *Server) parseUploadRequest(request *http.Request, id string, preconditi
 	if upload.SegmentBytes, err = httpio.ParsePositiveParameter(request, "segment_bytes", 0); err != nil {
 		return upload, err
 	}
+	if problem := upload.ParsePeriod(request.URL.Query().Get("available_from"), request.URL.Query().Get("available_until")); problem != nil {
+		return upload, problem
+	}
 	if _, err := video.ParsePublicFiles(upload.PublicPatterns); err != nil {
 		return upload, api.NewProblem(http.StatusBadRequest, "%s", err)
 	} else if err := video.CheckNewPatterns(upload.PublicPatterns, nil); err != nil {

@@ -92,6 +92,11 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"DELETE /v1/trash/{id}":         s.writeVideoOnce(http.StatusOK, withVideoID(s.eraseVideo)),
 		"POST /v1/videos/{id}/undelete": s.writeVideoOnce(http.StatusOK, withVideoID(s.undeleteVideo)),
 
+		"GET /v1/videos/{id}/availability": withVideoID(s.getAvailability),
+		"PUT /v1/videos/{id}/availability": s.writeVideoOnce(http.StatusOK, withPrecondition(s.putAvailability)),
+		"POST /v1/videos/{id}/withdraw":    s.writeVideoOnce(http.StatusOK, withPrecondition(s.withdrawVideo)),
+		"POST /v1/videos/{id}/publish":     s.writeVideoOnce(http.StatusOK, withPrecondition(s.publishVideo)),
+
 		"GET /v1/videos/{id}/tracks":           withVideoID(s.listTracks),
 		"PUT /v1/videos/{id}/tracks/{name}":    s.writeVideoOnce(http.StatusOK, withPrecondition(s.editTrack)),
 		"PATCH /v1/videos/{id}/tracks/{name}":  s.writeVideoOnce(http.StatusOK, withPrecondition(s.editTrack)),

@@ -57,6 +57,11 @@ func (s *Service) ingestAsset(ctx context.Context, upload ingest.Request, source
 	if err := s.Nodes.WaitUntilLoaded(ctx); err != nil {
 		return nil, err
 	}
+	if upload.Period != nil {
+		if err := s.Catalog.CheckUpgradeComplete(ctx); err != nil {
+			return nil, ToProblem(err)
+		}
+	}
 	result, err := s.Uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		asset, err := open(source)
 		if err == nil {

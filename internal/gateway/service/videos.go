@@ -31,7 +31,12 @@ func (s *Service) DescribeVideo(placement *video.Placement) *api.Video {
 		}
 	}
 	playbackPath, expiresAt := s.Playback.SignPlaybackPath(&placement.Record)
+	var availability *api.Availability
+	if !placement.Availability.IsZero() {
+		availability = s.DescribeAvailability(placement.Availability)
+	}
 	return &api.Video{
+		Availability:      availability,
 		ID:                placement.ID,
 		Version:           placement.GetPublicVersion().String(),
 		CreatedAt:         placement.CreatedAt.UTC().Truncate(time.Second),

@@ -20,6 +20,7 @@ const (
 	signatureBytes = 16
 	// recordedDeletesFlag, in the format version, is Claims.AreDeletesRecorded. Earlier releases sign that byte, but ignore this bit.
 	recordedDeletesFlag = 0x40
+	previewFlag         = 0x20 // Claims.IsPreview
 )
 
 // Strict decoding rejects a change of the last character's unused bits.
@@ -39,6 +40,8 @@ type Claims struct {
 	ExpiresAt time.Time
 	// AreDeletesRecorded means that the catalog has a record of each delete since the token was issued. Releases up to v0.7.0 do not set it.
 	AreDeletesRecorded bool
+	// IsPreview means that the video's availability does not apply.
+	IsPreview bool
 }
 
 // Keys signs with its first key and accepts all, which allows a rotation without downtime.
@@ -49,6 +52,9 @@ func (k Keys) Sign(claims Claims) string {
 	token := make([]byte, 0, claimsBytes+signatureBytes)
 	if token = append(token, formatVersion); claims.AreDeletesRecorded {
 		token[0] |= recordedDeletesFlag
+	}
+	if claims.IsPreview {
+		token[0] |= previewFlag
 	}
 	token = binary.BigEndian.AppendUint64(token, uint64(claims.ExpiresAt.Unix()))
 	token = binary.BigEndian.AppendUint64(token, claims.StreamID)
@@ -71,7 +77,7 @@ func (k Keys) Verify(token string, reference video.Reference, now time.Time) (Cl
 			ExpiresAt: time.Unix(int64(binary.BigEndian.Uint64(decoded[1:])), 0),
 			StreamID:  binary.BigEndian.Uint64(decoded[9:]),
 		}
-		claims.AreDeletesRecorded = decoded[0]&recordedDeletesFlag != 0
+		claims.AreDeletesRecorded, claims.IsPreview = decoded[0]&recordedDeletesFlag != 0, decoded[0]&previewFlag != 0
 		if !now.Before(claims.ExpiresAt) {
 			return Claims{}, ErrExpired
 		}

@@ -95,11 +95,6 @@ func (m *Monitor) CheckEvidence(ctx context.Context, reference video.Reference, 
 	return m.CheckLookup(ctx, reference, videoOrder, MaxEvidenceAge)
 }
 
-// CheckEvidenceAge is CheckLookup without ErrOutdated.
-func (m *Monitor) CheckEvidenceAge(ctx context.Context, reference video.Reference, videoOrder uint64, maxAge time.Duration) error {
-	return m.CheckLookup(ctx, reference, max(videoOrder, m.getRestrictionOrder(reference.ID)), maxAge)
-}
-
 // CheckLookup is CheckEvidence with maxAge in place of MaxEvidenceAge.
 func (m *Monitor) CheckLookup(ctx context.Context, reference video.Reference, videoOrder uint64, maxAge time.Duration) error {
 	for waitTime := time.Duration(0); ; waitTime += evidenceRetryInterval {

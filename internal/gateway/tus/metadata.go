@@ -41,6 +41,9 @@ func parseMetadata(metadata tusd.MetaData, header http.Header) (request ingest.R
 			return request, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key public: %v", err)
 		}
 	}
+	if problem = request.ParsePeriod(metadata["available_from"], metadata["available_until"]); problem != nil {
+		return request, problem
+	}
 	if request.Digest, problem = ingest.ParseDigest(append([]string{metadata[digestKey]}, header[api.DigestHeader]...)...); problem != nil {
 		return request, problem
 	}

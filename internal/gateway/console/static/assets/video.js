@@ -1,11 +1,11 @@
-// The video page: player, record, read schedule and premiere form.
+// The video page: player, record, read schedule, availability and premiere form.
 import { formatVideoPath, getJsonUnless, sendRequest } from "./api.js";
+import { createAvailabilityCard, createVideoPlayer } from "./availability.js";
 import { create, createButton, createCard, createDefinitions, createFailure, setChildren, showError, showNotice, updateChildren } from "./dom.js";
 import { loadFilesCard } from "./files.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { health } from "./health.js";
 import { confirmAndDelete } from "./library.js";
-import { createPlayer } from "./player.js";
 import { startPolling } from "./polling.js";
 import { createPremiereCard } from "./premieres.js";
 import { createScheduleContent } from "./schedule.js";
@@ -37,8 +37,7 @@ function createContent(video, reload, signal) {
     video.playback_path && create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
     createButton("Verify", () => verifyVideo(id)),
     createButton("Delete", async () => (await confirmAndDelete(video)) && location.assign("#/videos"), "danger"));
-  const player = video.playback_path ? createPlayer(video.playback_path, signal) : create("p", "card empty", "This token cannot play videos.");
-  const details = create("div", "stack", player, createRecordCard(video));
+  const details = create("div", "stack", createVideoPlayer(video, signal), createRecordCard(video));
   for (const loadCard of [loadVersionsCard, loadFilesCard]) {
     const placeholder = details.appendChild(new Comment());
     loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
@@ -47,7 +46,7 @@ function createContent(video, reload, signal) {
   const outdated = create("div", { className: "notice warning", role: "status", hidden: true }, "This version is no longer current. ", create("button", { onclick: reload }, "Show the current version"));
   const onPoll = (/** @type {Api.Video | undefined} */ current) => (current ? (outdated.hidden = current.version === video.version) : reload());
   return [create("div", "title", create("h1", {}, id), actions), outdated,
-    create("div", "columns", details, create("div", "stack", createScheduleCard(id, onPoll, signal), createPremiereCard(id, signal)))];
+    create("div", "columns", details, create("div", "stack", createScheduleCard(id, onPoll, signal), createAvailabilityCard(video, reload), createPremiereCard(id, signal)))];
 }
 
 /** @param {string} id */

@@ -1,0 +1,55 @@
+package restapi
+
+import (
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/httpio"
+)
+
+func (s *Server) getAvailability(writer http.ResponseWriter, request *http.Request, id string) error {
+	placement, err := s.Catalog.GetVideo(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, s.Videos.DescribeAvailability(placement.Availability))
+}
+
+func (s *Server) putAvailability(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	var body *api.Period
+	if err := httpio.ReadJSON(writer, request, &body); err != nil {
+		return err
+	} else if body == nil {
+		return api.NewProblem(http.StatusBadRequest, "the body is null, expected an object with the optional fields from and until")
+	}
+	period, err := video.ParsePeriod(body.FormatBounds())
+	if err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	return s.editAvailability(writer, request, id, precondition, func(availability *video.Availability) { availability.Period = period })
+}
+
+func (s *Server) withdrawVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	return s.editAvailability(writer, request, id, precondition, func(availability *video.Availability) { availability.IsWithdrawn = true })
+}
+
+func (s *Server) publishVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	return s.editAvailability(writer, request, id, precondition, func(availability *video.Availability) { availability.Publish(s.Catalog.Now()) })
+}
+
+func (s *Server) editAvailability(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition, edit func(*video.Availability)) error {
+	result, err := s.Videos.EditAvailability(request.Context(), id, precondition, edit)
+	if err != nil {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, result)
+}
+
+// checkPreviewAccess keeps a token that only issues links from bypassing a period.
+func (p principal) checkPreviewAccess() error {
+	if !p.isAllowed("GET /v1/videos/{id}/source") && !p.isAllowed("PUT /v1/videos/{id}/availability") {
+		return api.NewProblem(http.StatusForbidden, "token %q has the scopes %v, but a preview also needs upload or download", p.Name, p.Scopes)
+	}
+	return nil
+}
