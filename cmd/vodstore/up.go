@@ -8,10 +8,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/gateway"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/machine"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -40,6 +42,7 @@ type upCommand struct {
 	CacheBytes        *bytesize.Size `help:"Each gateway's cap on cached video bytes; 0 disables the cache (default: 256MiB, or half of --memory-bytes if that is less)."`
 	StorageCacheBytes *bytesize.Size `help:"Each storage node's cap on cached and read-ahead video bytes (default: together a quarter of the memory)."`
 	FlashBytes        bytesize.Size  `help:"Size of each storage node's flash cache, which is a directory in --dir (default: none)."`
+	TrashRetention    *time.Duration `help:"How long a delete can be undone; 0 frees the space at once (default: 168h)."`
 	AllowInjection    bool           `help:"Allow injected service times."`
 	Policy            string         `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
 	Demo              bool           `help:"Upload a demonstration clip and print the URL at which it plays."`
@@ -79,6 +82,10 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if c.StorageCacheBytes != nil {
 		storageCacheBytes = int64(*c.StorageCacheBytes)
 	}
+	extraFlags := map[cluster.Role][]string{}
+	if c.TrashRetention != nil {
+		extraFlags[cluster.RoleGateway] = []string{"--trash-retention=" + c.TrashRetention.String()}
+	}
 	started, err := localcluster.Start(ctx, localcluster.Config{
 		Directory:         c.Dir,
 		StorageNodes:      c.StorageNodes,
@@ -91,6 +98,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		StorageCacheBytes: &storageCacheBytes,
 		AllowInjection:    c.AllowInjection,
 		Policy:            c.Policy,
+		ExtraFlags:        extraFlags,
 	})
 	if ctx.Err() != nil && err != nil {
 		return nil

@@ -57,7 +57,8 @@ type Config struct {
 	CacheBytes           *bytesize.Size  `help:"Cap on cached video bytes; 0 disables the cache (default: half of --memory-bytes)."`
 	MaxUploadBytes       bytesize.Size   `default:"256GiB" help:"Largest accepted upload."`
 	PlaybackPathLifetime time.Duration   `default:"24h" help:"How long a playback_path can start streams."`
-	StreamLifetime       time.Duration   `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
+	StreamLifetime       time.Duration   `default:"24h" help:"How long a stream lasts, and therefore the least time for which a replaced version is kept. Use one value on all gateways."`
+	TrashRetention       time.Duration   `default:"168h" help:"How long a delete can be undone, and the least time for which a replaced version is kept; 0 frees a deleted video's space at once. Use one value on all gateways."`
 	PurgeURL             string          `name:"purge-url" placeholder:"URL" help:"Receives a POST for each takedown until it answers 2xx, so that a CDN can be purged. Use one value on all gateways."`
 	Policy               policy.Policy   `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`
 	// PlaintextReads saves the CPU of encrypting fragments. It is off because it exposes video
@@ -69,6 +70,9 @@ type Config struct {
 func (c *Config) Validate() error {
 	if min(c.PlaybackPathLifetime, c.StreamLifetime) < time.Second || max(c.PlaybackPathLifetime, c.StreamLifetime) > maxLifetime {
 		return fmt.Errorf("--playback-path-lifetime is %s and --stream-lifetime is %s, expected at least 1s and at most %s", c.PlaybackPathLifetime, c.StreamLifetime, maxLifetime)
+	}
+	if c.TrashRetention < 0 || c.TrashRetention > catalog.MaxTrashRetention {
+		return fmt.Errorf("--trash-retention is %s, expected 0 to %s", c.TrashRetention, catalog.MaxTrashRetention)
 	}
 	// The password cannot be located in an invalid URL, so the error omits the value.
 	if parsed, err := url.Parse(c.PurgeURL); c.PurgeURL != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
@@ -222,6 +226,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	})
 	g.clock = process.NewClusterClock(g.listRegisteredNodes)
 	store.SetClock(g.clock.Now)
+	store.SetTrashRetention(config.TrashRetention)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = versions.NewTable(store, g.reader, limits.versions, registerer)
 	g.markers = markers.Attach(store, process.Client)
@@ -232,7 +237,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Client:            process.Client,
 		Logger:            process.Logger,
 		ListServers:       g.listUploadServers,
-		RetainReplacedFor: config.StreamLifetime + clockSkewAllowance,
+		RetainReplacedFor: max(config.StreamLifetime+clockSkewAllowance, config.TrashRetention),
 	}
 	sender := response.NewSender(limits.sending, config.SpoolDir, &g.spillQuota, registerer)
 	g.forwarder = forwarding.New(forwarding.Config{Name: process.Name, Client: process.Client, Cache: cache, Sender: sender, Metrics: registerer})
