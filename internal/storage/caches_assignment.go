@@ -44,13 +44,14 @@ type tierAssignment struct {
 	pendingBytes, residentBytes, deferredBytes atomic.Int64
 }
 
-// newTierAssignment counts all ranges as pending, since it is not yet known which are cached.
-func newTierAssignment(ranges []video.ByteRange) *tierAssignment {
+// assignRanges counts all ranges as pending until fillTier has found which are cached.
+func (t *cacheTier) assignRanges(ranges []video.ByteRange) {
 	assignment := &tierAssignment{ranges: ranges}
+	assignment.residentBytes.Store(t.getAssignment().residentBytes.Load())
 	for _, assigned := range ranges {
 		assignment.pendingBytes.Add(assigned.GetLength())
 	}
-	return assignment
+	t.assignment.Store(assignment)
 }
 
 func (t *cacheTier) getAssignment() *tierAssignment {
@@ -68,7 +69,7 @@ func (s *server) assignCaches(_ context.Context, request *control.CacheAssignmen
 	if err := s.advanceFence(request.Fence); err != nil {
 		return nil, err
 	}
-	s.memoryTier.assignment.Store(newTierAssignment(request.Ranges))
+	s.memoryTier.assignRanges(request.Ranges)
 	for _, device := range s.flashDevices {
 		var ranges []video.ByteRange
 		for _, assigned := range request.Ranges {
@@ -76,7 +77,7 @@ func (s *server) assignCaches(_ context.Context, request *control.CacheAssignmen
 				ranges = append(ranges, assigned)
 			}
 		}
-		device.assignment.Store(newTierAssignment(ranges))
+		device.assignRanges(ranges)
 	}
 	return &control.Empty{}, nil
 }
@@ -168,6 +169,9 @@ func (s *server) fillTier(ctx context.Context, tier *cacheTier) {
 
 // copyToCache reads the uncached part of source in idle disk time.
 func (s *server) copyToCache(ctx context.Context, cache assignableCache, source video.ByteRange) error {
+	if s.isCached(cache, source) { // Viewers have read it meanwhile.
+		return nil
+	}
 	if !cache.canStore(source.GetLength()) || !s.queue.AllowsMemory() {
 		return errNotAccepted
 	}
