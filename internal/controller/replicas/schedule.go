@@ -12,7 +12,7 @@ const (
 	// minIdlePassInterval spaces the passes over a small catalog while nothing is known to have changed.
 	minIdlePassInterval = 5 * time.Second
 	// Over a large catalog, the next pass begins after at most maxPassDelay, or maxUrgentPassDelay if the fleet has changed.
-	maxPassDelay, maxUrgentPassDelay = 40 * time.Minute, 5 * time.Minute
+	maxPassDelay, maxUrgentPassDelay = 30 * time.Minute, 5 * time.Minute
 	// Ordinary drift gives at most settledTaskFraction of the versions a task.
 	settledTaskFraction = 0.05
 )

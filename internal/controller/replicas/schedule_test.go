@@ -57,7 +57,7 @@ func TestPassesOverALargeCatalogAreAtMostAnHourApart(t *testing.T) {
 		}
 		changed := passConditions{lostNodeCount: 1}
 		require.Equal(t, []bool{false, true, false, true}, []bool{
-			isDueAfter(4*time.Minute, changed), isDueAfter(5*time.Minute, changed), isDueAfter(39*time.Minute, passConditions{}), isDueAfter(40*time.Minute, passConditions{}),
+			isDueAfter(4*time.Minute, changed), isDueAfter(5*time.Minute, changed), isDueAfter(29*time.Minute, passConditions{}), isDueAfter(30*time.Minute, passConditions{}),
 		})
 	})
 }
