@@ -82,6 +82,7 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 		IsHostReachable: isHostReachable,
 		OnChange: func(fault readiness.Fault) {
 			g.node.Ready.Store(fault == "")
+			g.playback.IsUnready.Store(fault != "")
 			if gauge.Reset(); fault == "" {
 				g.node.Logger.Info("gateway is ready again")
 			} else {

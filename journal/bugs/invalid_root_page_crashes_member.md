@@ -12,6 +12,7 @@
 
 **Cost.** More unexported fields of etcd, three of which are looked up in each read transaction.
 
-**What failed.** A cycle of pages, or a page that only bbolt's commit reads, still ends the process. Its restart finds the damage.
+**What failed.** A cycle of pages still ended the process: bbolt's search recurses without a limit, and Go cannot recover from a stack overflow. The limit seemed to belong in bbolt.
+The adapter now follows each cursor's path through the mapped pages first, to a depth of 64 (`TestPageCycleInAnOpenDatabaseIsReportedAsDamage`). That repeats each binary search; its cost was not measured.
 
-`TestPageCycleInAnOpenDatabaseIsReportedAsDamage` is an expected failure. bbolt's search recurses without a limit, and Go cannot recover from a stack overflow, so the limit has to be in bbolt.
+An invalid page that only bbolt's commit reads still ends the process. Its restart finds the damage.

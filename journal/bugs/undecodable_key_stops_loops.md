@@ -15,8 +15,8 @@ It also moves undecodable registrations there. The rosters still list those node
 
 **Cost.** None without such a key.
 
-**What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands, listings and the registry of nodes therefore still fail.
-So does a rebuild beside an undecodable `takedown/` key of its own. Outside a rebuild, a skipped node would count as removed, so `TestNodesAreListedBesideAnUndecodableRegistration` is an expected failure.
+**What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands and listings therefore still fail.
+So does a rebuild beside an undecodable `takedown/` key of its own. Outside a rebuild, a skipped node would count as removed. It is listed as a node without an address instead, with the ID that other keys record, until it registers again (`TestUndecodableRegistrationIsANodeThatIsDown`).
 A rebuild cannot skip a video for its other keys, because it can be readable and may lack a takedown. It does not remove a current record, because a version of v0.4.0 has no marker.
 
 Health at first read a key's revision up to 10 s after its report. A model-run check of real processes showed that a rebuild rewrites a retained record within that time, so health stayed `critical` until the next election.

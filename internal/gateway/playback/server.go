@@ -61,6 +61,8 @@ type Server struct {
 	switches  selection.SwitchModel
 
 	lacksDescriptors atomic.Bool
+	// IsUnready is set while other gateways are known to serve better.
+	IsUnready atomic.Bool
 
 	availabilityLookups singleflight.Group
 	unavailableRefusals prometheus.Counter

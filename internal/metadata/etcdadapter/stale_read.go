@@ -28,7 +28,7 @@ func (s *Server) describeStaleRead(ctx context.Context, request any, _ *grpc.Una
 		err = schema.DecodeValue(entry, &fence)
 	}
 	if err == nil {
-		err = kv.SendReplicaState(ctx, kv.ReplicaState{Incarnation: fence.Incarnation, Age: time.Since(*currentAt)})
+		err = grpc.SetHeader(ctx, kv.ReplicaState{Incarnation: fence.Incarnation, Age: time.Since(*currentAt)}.FormatHeader())
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

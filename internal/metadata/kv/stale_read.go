@@ -24,14 +24,14 @@ type ReplicaState struct {
 	Age time.Duration
 }
 
-// IsStaleRead reports whether the call of ctx, on a metadata member, needs SendReplicaState.
+// IsStaleRead reports whether the call of ctx, on a metadata member, needs the header of a ReplicaState.
 func IsStaleRead(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, staleReadHeader)) > 0
 }
 
-// SendReplicaState adds state, which must precede the read, to the response of the call of ctx.
-func SendReplicaState(ctx context.Context, state ReplicaState) error {
-	return grpc.SetHeader(ctx, metadata.Pairs(staleReadHeader, fmt.Sprint(state.Incarnation, int64(state.Age))))
+// FormatHeader returns that of the response to a stale read, which must follow s.
+func (s ReplicaState) FormatHeader() metadata.MD {
+	return metadata.Pairs(staleReadHeader, fmt.Sprint(s.Incarnation, int64(s.Age)))
 }
 
 // Position is what a read of one shard is known to include: all commits up to Revision of Incarnation, and all from before CurrentAt.

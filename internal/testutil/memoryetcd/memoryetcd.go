@@ -158,7 +158,12 @@ func (s *Store) serveRange(ctx context.Context, connection *grpc.ClientConn, req
 	return response.Responses[0].GetResponseRange(), nil
 }
 
-func (s *Store) serveCall(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) (err error) {
+func (s *Store) serveCall(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, _ grpc.UnaryInvoker, options ...grpc.CallOption) (err error) {
+	for _, option := range options {
+		if header, isStaleRead := option.(grpc.HeaderCallOption); isStaleRead {
+			*header.HeaderAddr = kv.ReplicaState{}.FormatHeader()
+		}
+	}
 	var response proto.Message
 	switch request := request.(type) {
 	case *pb.RangeRequest:

@@ -1,0 +1,27 @@
+# When a gateway is unready
+
+## Problem
+
+A gateway that received no packet from other nodes kept `/readyz` at 200, and a quarter of all starts failed. A local check alone would take every gateway out when storage or metadata fails for all, although they still serve their caches and running streams.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| The controller decides | It cannot tell a gateway that hears nothing, and has no leader in a metadata outage. |
+| Gateways exchange their states each second | Messages grow with the square of the gateways while nothing is wrong. |
+| Each compares its own sample of 12 nodes with a peer's | With one of four zones down, 16% of the samples lack 8 answers (binomial), so gateways would displace each other by chance. |
+| One designated gateway never leaves | It alone guarantees that one stays, but its own fault would go unnoticed. |
+| **A gateway with a fault asks up to 5 peers to ping the same nodes** | Chosen. A healthy one sends 30 pings a second on its read connections, whatever the cluster's size. |
+
+"Better" is a strict partial order, and the better peer must be ready, so the best gateway stays. Most of the answering peers must be better: otherwise an overload would remove one gateway after another.
+
+A gateway that reaches nobody cannot compare. The kernel of a paused or dead peer still answers a TCP connection, which separates "the others have failed" from "I am cut off". If all gateways are cut off from everything, all leave. None could serve anything after 8 s.
+
+## What failed
+
+Polls of the catalog are a second apart, so in a shared outage a peer looked better for up to a second. A peer must now have an answer within 1.4 s, and a fault begins at 2.5 s. This was found by reading.
+
+## Result
+
+`TestCutOffGatewayIsUnready`, one run on busy cores: unready 2.5 s after the loss of all incoming packets, 2.0 s after that of the storage nodes', and 3.1 s after that of the members'.
