@@ -16,6 +16,8 @@ const (
 	// replicaTimeout is how long the set-up waits while the replicas make no progress.
 	replicaTimeout     = 3 * time.Minute
 	replicaLogInterval = 15 * time.Second
+	// It ends after deferralTimeout without progress if the replicas have filledShare of their budget.
+	deferralTimeout, filledShare = 15 * time.Second, 0.97
 	// measuredShare of the nodes must have fitted a transfer rate before the replicas are ranked.
 	measuredShare = 0.75
 	// No trial starts while more than maxDeferredShare of the bytes that are assigned to flash are missing there.
@@ -55,7 +57,10 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 			return err
 		}
 		current := status.Replicas
-		if isMeasured = current.Detail == ""; isMeasured && current.Converged {
+		// Once the space is filled, the controller spreads the remaining replacements over a day.
+		isDeferred := float64(current.Bytes) >= filledShare*float64(current.BudgetBytes) && current.Bytes == previous.Bytes && current.Progress.Pending > 0 &&
+			current.FlashPendingBytes+current.MemoryPendingBytes == 0 && time.Since(progressAt) > deferralTimeout
+		if isMeasured = current.Detail == ""; isMeasured && (current.Converged || isDeferred) {
 			if float64(current.FlashDeferredBytes) <= maxDeferredShare*float64(current.FlashBytes) {
 				return nil
 			}
@@ -66,7 +71,7 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 				isFlashEmptied = true
 			}
 		}
-		if current.Bytes != previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes {
+		if current.Bytes != previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes || current.MemoryPendingBytes < previous.MemoryPendingBytes {
 			progressAt = time.Now()
 		}
 		if previous = current; time.Since(loggedAt) > replicaLogInterval {
