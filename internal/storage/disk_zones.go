@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	replicaMoveInterval = 10 * time.Second
+	// A plan sorts all of a disk's replicas, so plans are rare while they find nothing to move.
+	minMoveInterval, maxMoveInterval = 2 * time.Second, 10 * time.Minute
 	// readCountLifetime is the time constant of the counts by which replicas move outward.
 	readCountLifetime = 7 * 24 * time.Hour
 	// Moves wait while playback takes more than maxMoveUtilization of the disks' time.
@@ -19,17 +20,19 @@ const (
 
 // moveReplicasOutward keeps the most read replicas of a disk on its outermost cylinders, until ctx ends.
 func (s *server) moveReplicasOutward(ctx context.Context, diskIndex int) {
-	wait.Repeat(ctx, replicaMoveInterval, func() {
-		s.store.DecayReplicaReads(diskIndex, math.Exp(-replicaMoveInterval.Seconds()/readCountLifetime.Seconds()))
+	for interval := minMoveInterval; wait.Sleep(ctx, interval); {
+		s.store.DecayReplicaReads(diskIndex, math.Exp(-interval.Seconds()/readCountLifetime.Seconds()))
+		interval = min(2*interval, maxMoveInterval)
 		if !s.prefersWindows.Load() || s.queue.GetFeedback().Utilization > maxMoveUtilization {
-			return
+			continue
 		}
 		for _, move := range s.store.PlanReplicaMoves(diskIndex) {
 			scheduler := s.newCopyScheduler(ctx, move.Key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
 			if err := s.store.MoveReplica(ctx, move, scheduler); err != nil {
 				s.Logger.Debug("cannot move a read replica", "key", move.Key.String(), "error", err)
-				return // The next plan continues from here.
+				break // The next plan continues from here.
 			}
+			interval = minMoveInterval
 		}
-	})
+	}
 }
