@@ -16,6 +16,8 @@ const (
 	moveReserve, passReserve = 0.1, 0.2
 	// A new replica takes the place of others once filledFraction of the byte budget is in use.
 	filledFraction = 0.97
+	// Filling the budget earns correctionShare of its cost, because the ranking changes as the videos become known.
+	correctionShare = 0.5
 )
 
 // allowance is a token bucket of disk time, in units of its size. The zero value is full. It is safe for concurrent use.
@@ -58,6 +60,9 @@ func (a *allowance) grantCost(cost float64) {
 // isReplacing reports whether a new replica would take the place of others, as opposed to filling
 // the byte budget or helping to return to it.
 func (o *Optimizer) isReplacing() bool {
-	usedBytes, budgetBytes := o.accounts.getCommitted().bytes, o.lastPass.Load().ranking.budgetBytes
-	return float64(usedBytes) >= filledFraction*float64(budgetBytes) && usedBytes <= budgetBytes
+	return !o.isFilling() && o.accounts.getCommitted().bytes <= o.lastPass.Load().ranking.budgetBytes
+}
+
+func (o *Optimizer) isFilling() bool {
+	return float64(o.accounts.getCommitted().bytes) < filledFraction*float64(o.lastPass.Load().ranking.budgetBytes)
 }

@@ -15,6 +15,8 @@ const (
 	choiceCount = 16
 	// maxPullsPerNode leaves most of a node's pull slots to repairs and crowds.
 	maxPullsPerNode = 6
+	// A node gets up to maxPendingPerNode while few others have room. That is half of its pull slots.
+	maxPendingPerNode = 16
 )
 
 // nodeChooser is the input of one placement decision.
@@ -33,7 +35,8 @@ func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, a
 	var bestCosts [3]float64
 	comparedCount := 0
 	for server := range drawServers(c.view.Registered, c.random) {
-		if c.capacities[server.ID][diskTime].current == 0 || !canReceive(server, placement, target, added.bytes+c.pending.nodes[server.ID].bytes) {
+		if c.capacities[server.ID][diskTime].current == 0 || c.pending.nodes[server.ID].count >= maxPendingPerNode ||
+			!canReceive(server, placement, target, added.bytes+c.pending.nodes[server.ID].bytes) {
 			continue
 		}
 		used, speed := c.used.nodes[server.ID].add(added.nodeUsage, 1), c.capacities[server.ID][diskTime].current

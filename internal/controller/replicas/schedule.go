@@ -43,6 +43,12 @@ type passResult struct {
 
 func (r *passResult) isTruncated() bool { return r.taskCount > maxPassTasks }
 
+func (r *passResult) isUnsettled() bool { return !isSettled(r.taskCount, r.ranking) }
+
+func isSettled(taskCount int, ranked *ranking) bool {
+	return float64(taskCount) <= settledTaskFraction*float64(ranked.videoCount)
+}
+
 func (o *Optimizer) isNextPassDue(last *passResult, conditions passConditions, isQueueEmpty bool, pacer *loop.Pacer) bool {
 	hasWaited := func(factor int, maxDelay time.Duration) bool {
 		return pacer.HasWaited(factor) || time.Since(last.finishedAt) >= maxDelay && !last.isPartial
@@ -115,7 +121,7 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
 		// Flash writes are limited, so spare room stays unassigned while better replicas may be on their way.
 		minScore := ranked.cacheThreshold
-		if float64(compared.foundCount) <= settledTaskFraction*float64(ranked.videoCount) {
+		if isSettled(compared.foundCount, ranked) {
 			minScore /= cacheSlack
 		}
 		o.caches.setLists(compared.cacheLists, minScore)

@@ -156,8 +156,10 @@ func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *as
 	if target.Node = o.accounts.reserveNode(o.getView(), o.fleet.Load().capacities, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
 		return nil
 	}
-	if isCharged {
-		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(added.nodeUsage))
+	if cost := o.fleet.Load().convertToAllowance(added.nodeUsage); isCharged {
+		o.allowance.chargeCost(cost)
+	} else if o.isFilling() && o.lastPass.Load().isUnsettled() {
+		o.allowance.chargeCost(-correctionShare * cost)
 	}
 	if err := o.createReplica(ctx, version, target, added); err != nil || !next.replaced.IsReplica() {
 		return err
