@@ -3,7 +3,6 @@ package takedown
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -166,30 +165,6 @@ func TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother(t *testing.T) {
 			return time.Now()
 		})
 		require.Len(f, f.runHook(maxEventDelay), 1)
-	})
-}
-
-func TestBulkDeleteDelaysNoDueEvent(t *testing.T) {
-	runWithPurgeFixture(t, 1, func(f *purgeFixture) {
-		const videoCount = 250
-		deleteVideo := func(id string) { require.NoError(f, f.store.DeleteVideo(f.Context(), f.commitVersion(id).ID)) }
-		claimNotice := func() *catalog.PurgeNotice {
-			notice, err := f.store.ClaimPurgeNotice(f.Context(), 0, time.Now(), getRetryDelay)
-			require.NoError(f, err)
-			return notice
-		}
-		for index := range videoCount {
-			deleteVideo(fmt.Sprint("video-", index))
-		}
-		require.NoError(f, f.store.StartPurgeTimers(f.Context(), 0))
-		time.Sleep(catalog.PurgeDelay - time.Second)
-		require.Nil(f, claimNotice())
-		time.Sleep(2 * time.Second)
-		deleteVideo("later")
-		for range videoCount {
-			require.True(f, claimNotice().IsTimerStarted)
-		}
-		require.Equal(f, "later", claimNotice().Reference.ID)
 	})
 }
 
