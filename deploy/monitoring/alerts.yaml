@@ -55,6 +55,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: VodstoreGatewayUnready
+        expr: vodstore_gateway_unready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} leaves its traffic to other gateways, for the fault {{ $labels.fault }}. Check its network and processors."
       - alert: VodstoreNoController
         expr: absent(vodstore_controller_leader == 1)
         for: 2m
@@ -66,7 +72,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Catalog shard {{ $labels.shard }} has no leader. Starts and uploads of its videos fail."
+          summary: "Catalog shard {{ $labels.shard }} has no leader. Writes of its videos fail, and cold starts need one running member."
       - alert: VodstoreCatalogClosed
         expr: max(vodstore_controller_catalog_closed) == 1
         for: 1m

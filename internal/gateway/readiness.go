@@ -65,6 +65,16 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 	gauge := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata or isolated.",
 	}, []string{"fault"})
+	setGauge := func(current readiness.Fault) {
+		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultIsolated} {
+			if series := gauge.WithLabelValues(string(fault)); fault == current {
+				series.Set(1)
+			} else {
+				series.Set(0)
+			}
+		}
+	}
+	setGauge("")
 	monitor := &readiness.Monitor{Config: readiness.Config{
 		Name:        g.node.Name,
 		ListNodes:   func() []cluster.Node { return g.registry.Load().Nodes },
@@ -83,10 +93,9 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 		OnChange: func(fault readiness.Fault) {
 			g.node.Ready.Store(fault == "")
 			g.playback.IsUnready.Store(fault != "")
-			if gauge.Reset(); fault == "" {
+			if setGauge(fault); fault == "" {
 				g.node.Logger.Info("gateway is ready again")
 			} else {
-				gauge.WithLabelValues(string(fault)).Set(1)
 				g.node.Logger.Warn("gateway is unready, so that others take its traffic", "fault", fault)
 			}
 		},

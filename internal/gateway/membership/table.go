@@ -77,5 +77,5 @@ func (t *Table) WaitUntilLoaded(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-time.After(WaitTimeout):
 	}
-	return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has not reached a majority of the metadata members")
+	return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached no metadata member that serves")
 }
