@@ -49,3 +49,32 @@ After every method, deleting the replicas and placeholders let fragments fill th
 - **A disk that is already filled has no outer space.** It must first rewrite the fragments that lie there, about half of its 10 TB.
 
 An aged file system, and a scaled one whose files are a thousandth of these, may allocate differently.
+
+## The arena
+
+| Design | Verdict |
+| --- | --- |
+| Delete a placeholder before each allocation | 87 to 89% outer at best, and no order within that space. A concurrent upload takes the gap. |
+| A placeholder for each replica, in size classes | The sizes are unknown at format time. |
+| Ordinary files whose extents are exchanged with a placeholder's | `EXT4_IOC_MOVE_EXT` and reflinks on XFS are two mechanisms, and each removal must return the extents while readers have the file open. |
+| Files that replicas share, with an index log | The log needs compaction and crash tests of its own. |
+| **Preallocated slabs, and an empty file for each replica whose name has the offset** | Chosen. |
+
+The directory is the index. A commit is still an fsync and a rename, and a start still reads only the directory. The free list is what FIEMAP reports of the slabs, less the entries, so
+no stored state can disagree with another. Punching a hole gives space back on both file systems. There are 64 slabs to a disk, because a write locks its inode against reads on XFS.
+
+The arena takes half of the disk. All of the free space would order the fragments too, but `df` would show a new disk as 95% full, for files that get 2% of the reads.
+
+On sparse images of 16 TB, on a busy machine, the first replicas lay at 0.00 of the addresses and the first fragments at 0.50, on both file systems. The reservation took 128 s on ext4, which initializes
+every block bitmap, and 0.05 s on XFS. `arena_test.go` finds the copies by searching the image, and so does not rely on FIEMAP.
+
+**Order within the arena.** A hint from the controller would be a second ranking, and wrong for a replica whose reads memory or flash serves. The first fit from the outside follows the order of the build,
+which is the controller's ranking, and the node corrects it by its own disk reads. A move reads and writes each byte of both replicas, and the distance of a whole disk saves 0.6 of a transfer. So a replica needs
+about 70 complete reads to move by a fifth of the disk.
+
+The sampled catalog cannot show that order: all of its videos have about the same reads, and its replicas cover 40 to 45% of the addresses. In the library, 80% of the reads go to 3% of the disk.
+
+**Wrong guesses.** Slabs were numbered from 0, so the entries of a deleted arena matched its successor. Surplus slabs were removed, but XFS frees a removed file later, and the node saw 40% less space meanwhile.
+One sync of the reservation took over 30 s on ext4, and the watchdog declared the disk hung.
+
+**Not built: moving the fragments of a filled disk.** It would rewrite durable data for speed, and the freed space can be captured only by briefly allocating all that is free. Draining the node has the same result.
