@@ -16,8 +16,8 @@ const (
 	// replicaTimeout is how long the set-up waits while the replicas make no progress.
 	replicaTimeout     = 3 * time.Minute
 	replicaLogInterval = 15 * time.Second
-	// It ends after deferralTimeout without progress if the replicas have filledShare of their budget.
-	deferralTimeout, filledShare = 15 * time.Second, 0.97
+	// It waits only settlingTime for replacements once the replicas have filledShare of their budget.
+	settlingTime, filledShare = 15 * time.Second, 0.97
 	// measuredShare of the nodes must have fitted a transfer rate before the replicas are ranked.
 	measuredShare = 0.75
 	// No trial starts while more than maxDeferredShare of the bytes that are assigned to flash are missing there.
@@ -42,6 +42,7 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 func (t *trial) waitForReplicas(ctx context.Context) error {
 	var previous api.ReplicaStatus
 	var loggedAt time.Time
+	unsettledAt := time.Now()
 	isMeasured, isFlashEmptied := false, false
 	for progressAt := time.Now(); time.Since(progressAt) < replicaTimeout; wait.Sleep(ctx, time.Second) {
 		if !isMeasured {
@@ -57,10 +58,13 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 			return err
 		}
 		current := status.Replicas
-		// Once the space is filled, the controller spreads the remaining replacements over a day.
-		isDeferred := float64(current.Bytes) >= filledShare*float64(current.BudgetBytes) && current.Bytes == previous.Bytes && current.Progress.Pending > 0 &&
-			current.FlashPendingBytes+current.MemoryPendingBytes == 0 && time.Since(progressAt) > deferralTimeout
-		if isMeasured = current.Detail == ""; isMeasured && (current.Converged || isDeferred) {
+		if float64(current.Bytes) < filledShare*float64(current.BudgetBytes) || current.FlashPendingBytes+current.MemoryPendingBytes > 0 ||
+			current.Bytes != previous.Bytes && t.scenario.Catalog.History != nil {
+			unsettledAt = time.Now()
+		}
+		// Once the space is filled, the controller defers replacements. Without a history, none improves the ranking.
+		isSettled := current.Progress.Pending > 0 && time.Since(unsettledAt) > settlingTime
+		if isMeasured = current.Detail == ""; isMeasured && (current.Converged || isSettled) {
 			if float64(current.FlashDeferredBytes) <= maxDeferredShare*float64(current.FlashBytes) {
 				return nil
 			}
