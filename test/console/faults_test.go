@@ -62,7 +62,7 @@ func (f *fixture) requireDeadDrainingServerIsShown(t *testing.T, browser *testbr
 }
 
 func (f *fixture) requireMetadataOutageIsShown(t *testing.T, browser *testbrowser.Browser) {
-	const expected = "starts and uploads fail with 2 of 3 metadata members down (metadata-0, metadata-1)"
+	const expected = "uploads and deletes fail with 2 of 3 metadata members down (metadata-0, metadata-1)"
 	runStatus := func() string {
 		command := exec.CommandContext(t.Context(), f.cluster.Config.Executable, "status")
 		command.Env = []string{"VODSTORE_GATEWAY=" + f.cluster.Gateways[0], "VODSTORE_TOKEN=" + f.cluster.Token}

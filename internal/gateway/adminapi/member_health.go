@@ -75,7 +75,7 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 	if names := byState[state]; len(names) > 0 {
 		condition := api.Condition{Level: api.HealthWarning, Nodes: names, Message: fmt.Sprintf("%d of %d metadata members %s", len(names), len(r.statuses), state)}
 		if !r.isAvailable {
-			condition.Level, condition.Message = api.HealthCritical, "starts and uploads fail with "+condition.Message
+			condition.Level, condition.Message = api.HealthCritical, "uploads and deletes fail with "+condition.Message
 		}
 		conditions = append(conditions, condition)
 	}

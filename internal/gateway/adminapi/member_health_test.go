@@ -27,7 +27,7 @@ func TestHealthNamesReplacedMember(t *testing.T) {
 func TestHealthNamesOnlyMembersWithHungDisks(t *testing.T) {
 	var stalled control.ShardStatus
 	report := memberReport{statuses: []kv.MemberStatus{newMemberStatus("a", true, stalled), newMemberStatus("b", false, stalled), newMemberStatus("c", true, stalled)}}
-	expected := api.Condition{Level: api.HealthCritical, Message: "starts and uploads fail with 2 of 3 metadata members down", Nodes: []string{"a", "c"}}
+	expected := api.Condition{Level: api.HealthCritical, Message: "uploads and deletes fail with 2 of 3 metadata members down", Nodes: []string{"a", "c"}}
 	require.Equal(t, control.ConditionList{expected}, report.listConditions())
 }
 
