@@ -35,7 +35,7 @@ var hardDisks = []api.Injection{
 	{Channels: 4, ShiftMS: 4, ExpMeanMS: 2, BytesPerSecond: 250e6},
 }
 
-// TestAllFeatures runs the default timers, hard disks, read replicas, flash, zones, nginx, edits and imports at once.
+// TestAllFeatures runs the default timers, hard disks, read replicas, flash, zones, nginx, edits, the trash and imports at once.
 // Each round takes a backup, applies the random faults, fails two zones in turn, and restores the catalog. The clients never stop.
 func TestAllFeatures(t *testing.T) {
 	runWithPartitions(t, func(executable, directory string) {
@@ -43,17 +43,20 @@ func TestAllFeatures(t *testing.T) {
 			Executable: executable, Directory: filepath.Join(directory, "cluster"),
 			StorageNodes: zoneCount * nodesPerZone, Gateways: 3, ShardCount: shardCount, AllowInjection: true,
 			CacheBytes: 8 << 20, StorageCacheBytes: new(int64(4 << 20)),
+			ExtraFlags: map[cluster.Role][]string{cluster.RoleGateway: {"--trash-retention", "168h"}},
 		})
 		hasLoopDevices := moveToLoopDevices(t, started)
 		assignZonesAndFlash(t, started)
 		faulty := newInjector(t, started, hardDisks, hasLoopDevices)
 		clients := newWorkload(t, started.Gateways, started.Token, faulty.authorities)
-		clients.proxy = started.StartProxy(t)
+		clients.proxy, clients.hasTrash = started.StartProxy(t), true
 
 		ctx, stopClients := context.WithCancel(t.Context())
 		defer stopClients()
 		var group sync.WaitGroup
 		group.Go(func() { clients.run(ctx) })
+		var followed []followedLog
+		group.Go(func() { followed = clients.followChangeLog(ctx) })
 		group.Go(func() { clients.runEditors(ctx, t) })
 		group.Go(func() { clients.runImporter(ctx, t, cmp.Or(os.Getenv(namespaceVariable), executable)) })
 		group.Go(func() {
@@ -65,10 +68,12 @@ func TestAllFeatures(t *testing.T) {
 		stopClients()
 		group.Wait()
 
+		checkFollowedLogs(t, followed, clients.history.list(), faulty.faults.list())
+
 		// The uploads that a restore interrupted are ambiguous. The history shows whether an acknowledged one was.
 		started.RequireCatalogCommand(t, "purge", "--all")
 		checkLocalRun(t, faulty, clients, directory)
-		for _, kind := range []operationKind{kindHide, kindPublish, kindFile} {
+		for _, kind := range []operationKind{kindHide, kindPublish, kindFile, kindUndelete} {
 			assert.True(t, slices.ContainsFunc(clients.history.list(), func(past operation) bool { return past.Kind == kind && past.isSuccess() }), "no successful request of kind %s", kind)
 		}
 		if *duration >= maxRoundDuration { // Nodes evict deleted copies only once a minute.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,45 +44,56 @@ func TestChecker(t *testing.T) {
 	refusedStart.PathVersion = "v1"
 	interruptedChunk := operation{Kind: kindResumable, Error: "interrupted", IsInterrupted: true, SentOffset: 200}
 	addition, removal := operation{Kind: kindTrackAddition, Status: 200, Resource: "x"}, operation{Kind: kindTrackRemoval, Status: 200, Resource: "x"}
+	undeletion := operation{Kind: kindUndelete, Status: 200, Version: "v1", Records: describe("v1")}
 	readTitle := func(parts ...string) operation { return operation{Kind: kindTitle, Status: 200, Parts: parts} }
 
 	for name, example := range map[string]struct {
 		history  []operation
 		expected promise
 	}{
-		"correct":                  {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
-		"late unknown upload":      {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
-		"unknown delete":           {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
-		"lost upload":              {[]operation{upload("v1"), absent}, promiseLinearizable},
-		"upload missing in a list": {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
-		"stale lookup":             {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
-		"undone delete":            {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
-		"undone unknown upload":    {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
-		"path across an overwrite": {[]operation{upload("v1"), upload("v2"), oldPathStart}, ""},
-		"path ended by a delete":   {[]operation{upload("v1"), deletion, upload("v2"), refusedStart}, ""},
-		"path without a delete":    {[]operation{upload("v1"), upload("v2"), refusedStart}, promiseLinearizable},
-		"path of a deleted video":  {[]operation{upload("v1"), deletion, upload("v2"), oldPathStart}, promiseLinearizable},
-		"stale segment":            {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
-		"reordered segment":        {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
-		"eleven servers":           {[]operation{sharedHome}, promiseRecord},
-		"replaced version is gone": {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
-		"failed download":          {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
-		"stored partial body":      {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
-		"ignored range":            {[]operation{upload("v1"), wrongRange}, promiseBytes},
-		"late segment":             {[]operation{upload("v1"), lateSegment}, promiseSmooth},
-		"resumed upload":           {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
-		"lost chunk":               {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
-		"unsent bytes":             {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
-		"lost resumable upload":    {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
-		"edited title":             {[]operation{addition, readTitle("x"), removal, readTitle()}, ""},
-		"lost track":               {[]operation{addition, readTitle()}, promiseLinearizable},
-		"undone track removal":     {[]operation{addition, removal, readTitle("x")}, promiseLinearizable},
-		"corrupt track":            {[]operation{readTitle("x" + corruptSuffix)}, promiseBytes},
-		"failed delete":            {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
+		"correct":                      {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
+		"late unknown upload":          {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
+		"unknown delete":               {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
+		"lost upload":                  {[]operation{upload("v1"), absent}, promiseLinearizable},
+		"upload missing in a list":     {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
+		"stale lookup":                 {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
+		"undone delete":                {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
+		"undone unknown upload":        {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
+		"path across an overwrite":     {[]operation{upload("v1"), upload("v2"), oldPathStart}, ""},
+		"path ended by a delete":       {[]operation{upload("v1"), deletion, upload("v2"), refusedStart}, ""},
+		"path without a delete":        {[]operation{upload("v1"), upload("v2"), refusedStart}, promiseLinearizable},
+		"path of a deleted video":      {[]operation{upload("v1"), deletion, upload("v2"), oldPathStart}, promiseLinearizable},
+		"stale segment":                {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
+		"reordered segment":            {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
+		"eleven servers":               {[]operation{sharedHome}, promiseRecord},
+		"replaced version is gone":     {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
+		"failed download":              {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
+		"stored partial body":          {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
+		"ignored range":                {[]operation{upload("v1"), wrongRange}, promiseBytes},
+		"late segment":                 {[]operation{upload("v1"), lateSegment}, promiseSmooth},
+		"resumed upload":               {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
+		"lost chunk":                   {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
+		"unsent bytes":                 {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
+		"lost resumable upload":        {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
+		"edited title":                 {[]operation{addition, readTitle("x"), removal, readTitle()}, ""},
+		"lost track":                   {[]operation{addition, readTitle()}, promiseLinearizable},
+		"undone track removal":         {[]operation{addition, removal, readTitle("x")}, promiseLinearizable},
+		"corrupt track":                {[]operation{readTitle("x" + corruptSuffix)}, promiseBytes},
+		"restored path":                {[]operation{upload("v1"), deletion, undeletion, {Kind: kindStart, Status: 200, Version: "v1", PathVersion: "v1"}}, ""},
+		"restored earlier video":       {[]operation{upload("v1"), deletion, upload("v2"), deletion, undeletion}, promiseLinearizable},
+		"restored over an upload":      {[]operation{upload("v1"), deletion, upload("v2"), undeletion}, promiseLinearizable},
+		"restored, but absent":         {[]operation{upload("v1"), deletion, undeletion, absent}, promiseLinearizable},
+		"restored without segments":    {[]operation{upload("v1"), deletion, undeletion, missingSegment}, promiseReadable},
+		"restored from an empty trash": {[]operation{upload("v1"), deletion, fail(kindUndelete, 404, "")}, promiseLinearizable},
+		"failed delete":                {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
 	} {
 		for index := range example.history {
 			next := &example.history[index]
-			next.ID, next.Call, next.Return = "a", int64(2*index), int64(2*index+1)
+			if next.ID, next.Call, next.Return = "a", int64(2*index), int64(2*index+1); strings.HasPrefix(name, "restored") {
+				if next.ID, next.Records = restoredPurpose, slices.Clone(next.Records); len(next.Records) > 0 {
+					next.Records[0].ID = next.ID
+				}
+			}
 		}
 		violations := checkHistory(example.history, []fault{{End: int64(time.Second), Excuses: []string{"faulty"}}}, false)
 		var expected []promise

@@ -48,7 +48,7 @@ func checkHistory(history []operation, faults []fault, isSaturated bool) map[pro
 	faults = slices.SortedFunc(slices.Values(faults), func(a, b fault) int { return cmp.Compare(a.Start, b.Start) })
 	c := &checker{history: history, faults: faults, isSaturated: isSaturated, byID: map[string][]*operation{}, absences: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
 	for index := range history {
-		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || slices.Contains([]operationKind{kindDelete, kindRollback, kindPurge, kindHide, kindPublish}, next.Kind) {
+		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || slices.Contains([]operationKind{kindDelete, kindRollback, kindPurge, kindHide, kindPublish, kindUndelete}, next.Kind) {
 			c.byID[next.ID] = append(c.byID[next.ID], next)
 		} else if next.Kind == kindLookup && next.Status == http.StatusNotFound {
 			c.absences[next.ID] = append(c.absences[next.ID], next)
@@ -173,7 +173,7 @@ func (c *checker) checkAvailability(request *operation) {
 	case request.isSuccess() || request.IsInterrupted:
 		return
 	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload, kindRollback, kindTrackRemoval}, request.Kind),
-		request.isHiddenFileRefusal(),
+		request.isHiddenFileRefusal(), request.isUndeleteRefusal(),
 		request.Condition != "" && request.Status == http.StatusPreconditionFailed, request.Kind == kindPurge && request.Status == http.StatusConflict:
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
@@ -190,7 +190,7 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	}
 	broken := promiseReadable
-	if slices.Contains([]operationKind{kindUpload, kindDelete, kindResumable, kindTrackAddition, kindTrackRemoval, kindHide, kindPublish}, request.Kind) {
+	if slices.Contains([]operationKind{kindUpload, kindDelete, kindResumable, kindTrackAddition, kindTrackRemoval, kindHide, kindPublish, kindUndelete}, request.Kind) {
 		broken = promiseWritable
 	}
 	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, c.describeFaults(request))
@@ -264,7 +264,7 @@ func (c *checker) hasWriteBacklog(refusal *operation) bool {
 func (c *checker) mayBeDeleted(read *operation, version string) bool {
 	upload := c.uploads[version]
 	return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
-		return write.removesVersion(version) && write.Call < read.Return && (upload == nil || getLatestEffect(write) > upload.Call)
+		return write.removesVersion(version) && write.Call < read.Return && (upload == nil || getLatestEffect(write) > upload.Call) && !c.isUndeleted(write, read, version)
 	})
 }
 

@@ -25,6 +25,13 @@ func (w *workload) runEditors(ctx context.Context, t *testing.T) {
 	var group sync.WaitGroup
 	group.Go(func() { w.runTrackEditors(ctx, t) })
 	group.Go(func() { w.runPublisher(ctx) })
+	for index := 0; index < restorerCount && w.hasTrash; index++ {
+		group.Go(func() {
+			for random := newRandom("restorer", index); wait.Sleep(ctx, drawDuration(random, 0, 2*time.Second)); {
+				w.restoreVideo(ctx, random, w.newID(restoredPurpose))
+			}
+		})
+	}
 	for index := range editorCount {
 		group.Go(func() {
 			for random := newRandom("editor", index); ctx.Err() == nil; {

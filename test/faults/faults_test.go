@@ -96,6 +96,8 @@ func TestLocalCluster(t *testing.T) {
 		defer stopClients()
 		var group sync.WaitGroup
 		group.Go(func() { clients.run(clientContext) })
+		var followed []followedLog
+		group.Go(func() { followed = clients.followChangeLog(clientContext) })
 		cutPower := func(index int) {
 			(&injection{injector: faulty, role: "cluster", random: newRandom("power-loss", index)}).inject(faultType{"power-loss", cutPowerOfAll})
 		}
@@ -109,6 +111,7 @@ func TestLocalCluster(t *testing.T) {
 		cutPower(1)
 		stopClients()
 		group.Wait()
+		checkFollowedLogs(t, followed, clients.history.list(), faulty.faults.list())
 		if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
 			assert.GreaterOrEqual(t, len(faults), longFaultCount)
 		}
@@ -198,6 +201,7 @@ func TestExternalCluster(t *testing.T) {
 	require.NotEmpty(t, *outputDirectory, "-output")
 	loadMediaFiles(t, *outputDirectory)
 	clients := newWorkload(t, strings.Split(*gatewayList, ","), os.Getenv("VODSTORE_TOKEN"), nil)
+	clients.hasTrash = true
 	ctx, cancel := context.WithTimeout(t.Context(), *duration)
 	defer cancel()
 	var editors sync.WaitGroup

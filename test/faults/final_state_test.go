@@ -59,8 +59,11 @@ func (w *workload) checkCollection(t *testing.T) {
 			ids[past.ID] = true
 			gateway := w.gateways[len(ids)%len(w.gateways)]
 			group.Go(func() error {
-				w.deleteVideo(gateway, past.ID)
-				return nil
+				if w.deleteVideo(gateway, past.ID); !w.hasTrash {
+					return nil
+				}
+				_, err := w.admin.EraseVideo(t.Context(), past.ID)
+				return err
 			})
 		}
 	}

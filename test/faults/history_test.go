@@ -26,6 +26,7 @@ const (
 	kindSegment  operationKind = "segment"
 	kindRollback operationKind = "rollback"
 	kindPurge    operationKind = "purge"
+	kindUndelete operationKind = "undelete"
 	// kindFile reads a package's poster by the link from kindLink. The other two hide and publish it.
 	kindFile    operationKind = "file"
 	kindLink    operationKind = "link"

@@ -16,7 +16,7 @@ const unknownOutcomeWindow = time.Minute
 
 func getLatestEffect(write *operation) int64 {
 	if write.isSuccess() || write.Status == http.StatusPreconditionFailed || write.Kind == kindPurge && write.Status == http.StatusConflict ||
-		write.Kind == kindRollback && write.Status == http.StatusNotFound {
+		write.Kind == kindRollback && write.Status == http.StatusNotFound || write.isUndeleteRefusal() {
 		return write.Return
 	}
 	return write.Return + int64(unknownOutcomeWindow)
@@ -95,7 +95,7 @@ func (c *checker) listReads() map[string][]access {
 func (c *checker) isPathDeleted(start *operation) bool {
 	upload := c.uploads[start.PathVersion]
 	return upload != nil && slices.ContainsFunc(c.byID[start.ID], func(write *operation) bool {
-		return write.Kind == kindDelete && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < start.Call
+		return write.Kind == kindDelete && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < start.Call && !c.mayBeUndeleted(write, start)
 	})
 }
 

@@ -14,7 +14,14 @@ import (
 type uploadSet uint64
 
 // versionState is a video with its retained versions. stored includes current. hidden has the versions whose poster is hidden.
-type versionState struct{ current, stored, hidden uploadSet }
+type versionState struct {
+	current, stored, hidden uploadSet
+	// trash has the deleted videos of an ID that gets undeletes, the last one first.
+	trash [maxDeleteCount]struct{ current, stored uploadSet }
+}
+
+// maxDeleteCount bounds the deletes of an ID with restoredPurpose.
+const maxDeleteCount = 16
 
 // versionAccess is a request with its versions resolved. source is nil for a read of target.
 type versionAccess struct {
@@ -40,18 +47,30 @@ func (s versionState) applyWrite(write versionAccess) (status int, next versionS
 		return http.StatusNotFound, s
 	case write.source.Condition != "" && s.current != write.condition:
 		return http.StatusPreconditionFailed, s
+	case kind == kindDelete && s.current != 0 && strings.Contains(write.source.ID, restoredPurpose):
+		copy(next.trash[1:], s.trash[:])
+		next.trash[0].current, next.trash[0].stored = s.current, s.stored
+		return 0, next
 	case kind == kindDelete:
-		return 0, versionState{}
+		return 0, versionState{trash: s.trash}
+	case kind == kindUndelete && s.current != 0:
+		return http.StatusConflict, s
+	case kind == kindUndelete && s.trash[0].current == 0:
+		return http.StatusNotFound, s
+	case kind == kindUndelete:
+		copy(next.trash[:], s.trash[1:])
+		next.current, next.stored = s.trash[0].current, s.trash[0].stored
+		return 0, next
 	case kind == kindPurge && s.current == write.target:
 		return http.StatusConflict, s
 	case kind == kindPurge:
-		return 0, versionState{s.current, s.stored &^ write.target, s.hidden}
+		return 0, versionState{s.current, s.stored &^ write.target, s.hidden, s.trash}
 	case kind == kindHide:
-		return 0, versionState{s.current, s.stored, s.stored}
+		return 0, versionState{s.current, s.stored, s.stored, s.trash}
 	case kind == kindPublish:
-		return 0, versionState{s.current, s.stored, s.hidden &^ s.current}
+		return 0, versionState{s.current, s.stored, s.hidden &^ s.current, s.trash}
 	}
-	return 0, versionState{write.target, s.stored | write.target, s.hidden}
+	return 0, versionState{write.target, s.stored | write.target, s.hidden, s.trash}
 }
 
 func (s versionState) listSuccessors(request versionAccess) []any {
@@ -62,7 +81,7 @@ func (s versionState) listSuccessors(request versionAccess) []any {
 		var status int
 		switch status, next = s.applyWrite(request); {
 		case write.isSuccess():
-			isLegal = status == 0 && (len(write.Records) == 0 || request.reportsReplacement(s.current&^next.current))
+			isLegal = status == 0 && (len(write.Records) == 0 || request.reportsReplacement(s.current&^next.current) && (write.Kind != kindUndelete || next.current == request.target))
 		case write.Status/100 == 4:
 			isLegal = status == write.Status
 		default: // The outcome is unknown.
@@ -115,7 +134,7 @@ func (c *checker) checkTakedown(read *operation) {
 	if c.isAfterTakedownTimeout(read) {
 		c.report(promiseTakedown, read, "status %d more than %s after its removal", read.Status, takedownTimeout)
 	} else if slices.ContainsFunc(c.absences[read.ID], func(lookup *operation) bool {
-		return getLatestEffect(upload) < lookup.Call && c.getPurgeDeadline(lookup) < read.Call-int64(takedownTimeout)
+		return getLatestEffect(upload) < lookup.Call && c.getPurgeDeadline(lookup) < read.Call-int64(takedownTimeout) && !c.mayBeUndeleted(lookup, read)
 	}) {
 		c.report(promiseTakedown, read, "status %d more than %s after a lookup has shown its delete", read.Status, purgeTimeout+takedownTimeout)
 	}
@@ -125,7 +144,8 @@ func (c *checker) checkTakedown(read *operation) {
 func (c *checker) isAfterTakedownTimeout(read *operation) bool {
 	upload := c.uploads[read.Version]
 	return upload != nil && slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
-		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < read.Call-int64(takedownTimeout)
+		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < read.Call-int64(takedownTimeout) &&
+			(write.Kind != kindDelete || !c.mayBeUndeleted(write, read))
 	})
 }
 
