@@ -1229,6 +1229,14 @@ components:
             startup_p50_seconds: {type: number}
             startup_p99_seconds: {type: number}
             stall_ratio: {type: number}
+        shedding:
+          type: object
+          properties:
+            defers_filling: {type: boolean, description: Players are kept from buffering more than 30 s.}
+            max_bitrate: {type: number, description: "Limit to which adaptive players are lowered, in bit/s; 0 without one."}
+            adaptive_share: {type: number, description: Fraction of the ladders' players that are proven to follow a limit.}
+            sheddable_share: {type: number, description: Fraction of the disk time that their lowest rungs would save.}
+            reserve: {type: number, description: Fraction of its limit that admission keeps free now.}
         durability:
           type: object
           properties:
