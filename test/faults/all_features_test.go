@@ -43,13 +43,12 @@ func TestAllFeatures(t *testing.T) {
 			Executable: executable, Directory: filepath.Join(directory, "cluster"),
 			StorageNodes: zoneCount * nodesPerZone, Gateways: 3, ShardCount: shardCount, AllowInjection: true,
 			CacheBytes: 8 << 20, StorageCacheBytes: new(int64(4 << 20)),
-			ExtraFlags: map[cluster.Role][]string{cluster.RoleGateway: {"--trash-retention", "168h"}},
 		})
 		hasLoopDevices := moveToLoopDevices(t, started)
 		assignZonesAndFlash(t, started)
 		faulty := newInjector(t, started, hardDisks, hasLoopDevices)
 		clients := newWorkload(t, started.Gateways, started.Token, faulty.authorities)
-		clients.proxy, clients.hasTrash = started.StartProxy(t), true
+		clients.proxy = started.StartProxy(t)
 
 		ctx, stopClients := context.WithCancel(t.Context())
 		defer stopClients()

@@ -20,12 +20,12 @@ const (
 	purgeTimeout = 10 * time.Second
 )
 
-// runEditors needs the default --stream-lifetime, since the checker does not model the expiry of retained versions.
+// runEditors needs the default --stream-lifetime and --trash-retention, since the checker does not model the expiry of retained versions.
 func (w *workload) runEditors(ctx context.Context, t *testing.T) {
 	var group sync.WaitGroup
 	group.Go(func() { w.runTrackEditors(ctx, t) })
 	group.Go(func() { w.runPublisher(ctx) })
-	for index := 0; index < restorerCount && w.hasTrash; index++ {
+	for index := range restorerCount {
 		group.Go(func() {
 			for random := newRandom("restorer", index); wait.Sleep(ctx, drawDuration(random, 0, 2*time.Second)); {
 				w.restoreVideo(ctx, random, w.newID(restoredPurpose))

@@ -86,6 +86,7 @@ func runWithPartitions(t *testing.T, run func(executable, directory string)) {
 // TestLocalCluster injects faults into a cluster of 26 processes on this machine.
 func TestLocalCluster(t *testing.T) {
 	runWithPartitions(t, func(executable, directory string) {
+		t.Setenv("VODSTORE_TRASH_RETENTION", "0s") // Deletes and expiry free space during the faults.
 		started := startCluster(t, executable, directory)
 		faulty := newInjector(t, started, listServiceTimes(), moveToLoopDevices(t, started))
 		clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
@@ -201,7 +202,6 @@ func TestExternalCluster(t *testing.T) {
 	require.NotEmpty(t, *outputDirectory, "-output")
 	loadMediaFiles(t, *outputDirectory)
 	clients := newWorkload(t, strings.Split(*gatewayList, ","), os.Getenv("VODSTORE_TOKEN"), nil)
-	clients.hasTrash = true
 	ctx, cancel := context.WithTimeout(t.Context(), *duration)
 	defer cancel()
 	var editors sync.WaitGroup

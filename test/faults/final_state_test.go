@@ -49,7 +49,7 @@ func (w *workload) checkRedundancy(t *testing.T) {
 	assert.NoError(t, group.Wait())
 }
 
-// checkCollection deletes every video and waits until the nodes hold no file.
+// checkCollection deletes and erases every video and waits until the nodes hold no file.
 func (w *workload) checkCollection(t *testing.T) {
 	ids := map[string]bool{}
 	var group errgroup.Group
@@ -59,9 +59,7 @@ func (w *workload) checkCollection(t *testing.T) {
 			ids[past.ID] = true
 			gateway := w.gateways[len(ids)%len(w.gateways)]
 			group.Go(func() error {
-				if w.deleteVideo(gateway, past.ID); !w.hasTrash {
-					return nil
-				}
+				w.deleteVideo(gateway, past.ID)
 				_, err := w.admin.EraseVideo(t.Context(), past.ID)
 				return err
 			})

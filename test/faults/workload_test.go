@@ -37,7 +37,6 @@ type workload struct {
 	*requester
 	prefix       string
 	admin        *client.Client // for operator requests, which are not recorded
-	hasTrash     bool           // with a retention beyond the run
 	archiveCount atomic.Int64
 	lastRecords  sync.Map // the *api.Video of the last upload, by video ID
 	// largeVideos holds the latest *largeVideo of each kind.

@@ -29,8 +29,7 @@ func TestLostServersAreRepairedAndCleanedWhenTheyReturn(t *testing.T) {
 	f.waitUntilConverged(1)
 	stopReading()
 
-	require.NoError(t, f.client.DeleteVideo(t.Context(), "video-0"))
-	delete(f.contents, "video-0")
+	f.eraseVideo("video-0")
 	f.waitUntilConverged(0)
 	f.RestartAndWait(t, lost...)
 	f.waitUntilConverged(0)
@@ -46,8 +45,7 @@ func TestBadDisksAreRepairedInAClusterOfTwelve(t *testing.T) {
 	const rolledBack, emptied = "storage-0", "storage-1"
 	oldDisk := filepath.Join(t.TempDir(), "disk")
 	require.NoError(t, os.CopyFS(oldDisk, permanentFilesFS{os.DirFS(f.GetProcess(rolledBack).DataDirectory)}))
-	require.NoError(t, f.client.DeleteVideo(t.Context(), "video-2"))
-	delete(f.contents, "video-2")
+	f.eraseVideo("video-2")
 	f.upload("new")
 	f.waitUntilConverged(0)
 
@@ -142,4 +140,11 @@ func TestRestoreAdoptsMovedFragmentsAndLaterVideos(t *testing.T) {
 		require.False(t, status.Garbage.DeletionSuspended)
 		require.Zero(t, status.Garbage.UnknownCopies)
 	})
+}
+
+func (f *fixture) eraseVideo(id string) {
+	require.NoError(f.t, f.client.DeleteVideo(f.t.Context(), id))
+	_, err := f.client.EraseVideo(f.t.Context(), id)
+	require.NoError(f.t, err)
+	delete(f.contents, id)
 }

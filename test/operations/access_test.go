@@ -67,7 +67,7 @@ func (f *fixture) testScopedTokens(t *testing.T) {
 	f.uploadSynthetic(t, "scoped")
 	tokens := map[string]string{}
 	getHeader := func(scope string) http.Header { return http.Header{"Authorization": {"Bearer " + tokens[scope]}} }
-	for _, scope := range []string{"links", "upload", "download", "delete", "operate"} {
+	for _, scope := range []string{"links", "upload", "download", "delete", "erase", "operate"} {
 		tokens[scope] = strings.TrimSpace(f.requireSuccess(t, "credentials", "token", "add", scope+"-service", "--scope="+scope))
 	}
 	require.Contains(t, f.runCommand(t, nil, "credentials", "token", "add", "other", "--scope=all").stderr, `scope "all" is not one of`)
@@ -77,7 +77,8 @@ func (f *fixture) testScopedTokens(t *testing.T) {
 	for request, allowedScope := range map[string]string{
 		"GET /v1/videos/scoped/link": "links", "PUT /v1/videos/absent": "upload", "POST /v1/uploads": "upload", "PATCH /v1/uploads/absent": "upload",
 		"GET /v1/videos/scoped/source": "download", "HEAD /v1/videos/scoped/source": "download",
-		"DELETE /v1/videos/absent": "delete", "DELETE /v1/videos/scoped/versions": "delete", "DELETE /v1/videos/scoped/versions/0": "delete",
+		"DELETE /v1/videos/absent": "delete", "POST /v1/videos/absent/undelete": "delete",
+		"DELETE /v1/videos/scoped/versions": "erase", "DELETE /v1/videos/scoped/versions/0": "erase", "DELETE /v1/trash/absent": "erase",
 		"GET /v1/nodes": "operate", "POST /v1/nodes/absent/drain": "operate", "DELETE /v1/nodes/absent": "operate",
 	} {
 		method, path, _ := strings.Cut(request, " ")
@@ -93,7 +94,7 @@ func (f *fixture) testScopedTokens(t *testing.T) {
 		require.Equal(t, scope != "links", bytes.Contains(record, []byte("contract.pdf")), "the scope %s and the name of a hidden file", scope)
 		for _, path := range []string{"/v1/videos/private", "/v1/videos", "/v1/search?text=private"} {
 			response := sendRequest(t, http.MethodGet, f.cluster.Gateways[0]+path, getHeader(scope), nil)
-			mayPlay := scope != "delete" && scope != "operate" && response.status == http.StatusOK
+			mayPlay := scope != "delete" && scope != "erase" && scope != "operate" && response.status == http.StatusOK
 			require.Equal(t, mayPlay, bytes.Contains(response.body, []byte("/play/")), "the scope %s and %s", scope, path)
 		}
 	}

@@ -30,6 +30,9 @@ func (f *fixture) sendKeyedDelete(id string) int {
 
 func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
 	f := startFixture(t, 13)
+	gateway := f.GetProcess("gateway-0") // The files of deleted videos must disappear.
+	gateway.Arguments = append(gateway.Arguments, "--trash-retention=0s")
+	f.RestartAndWait(t, gateway.Name)
 	f.uploadVideo("unchanged")
 	replaced, rolledBack := f.uploadVideo("replaced"), f.uploadVideo("rolled-back")
 	removed := []*api.Video{f.uploadVideo("rolled-back"), f.uploadVideo("deleted"), f.uploadVideo("reused"), nil}

@@ -25,10 +25,10 @@ import (
 
 var trashedCount = flag.Int("trashed-videos", 60, "number of videos that TestTrashSurvivesTheLossOfTheCatalogAndFourNodes deletes")
 
-func startTrashFixture(t *testing.T, storageNodeCount int, retention string) *fixture {
+func startTrashFixture(t *testing.T, storageNodeCount int, gatewayFlags ...string) *fixture {
 	return startConfiguredFixture(t, localcluster.Config{
 		StorageNodes: storageNodeCount, ShardCount: 2, Gateways: 2,
-		ExtraFlags: map[cluster.Role][]string{cluster.RoleGateway: {"--trash-retention", retention}, cluster.RoleController: {"--move-grace=0s", "--repair-delay=2s"}},
+		ExtraFlags: map[cluster.Role][]string{cluster.RoleGateway: gatewayFlags, cluster.RoleController: {"--move-grace=0s", "--repair-delay=2s"}},
 	})
 }
 
@@ -61,7 +61,7 @@ func (f *fixture) requireCommand(arguments ...string) string {
 }
 
 func TestTrashSurvivesTheLossOfTheCatalogAndFourNodes(t *testing.T) {
-	f, ctx := startTrashFixture(t, 16, "168h"), t.Context()
+	f, ctx := startTrashFixture(t, 16), t.Context()
 	script := f.addToken("script", "upload", "delete")
 	replaced, intended := f.uploadVideo("video-0"), f.uploadVideo("intended")
 	for index := range *trashedCount {
@@ -119,7 +119,7 @@ func TestTrashSurvivesTheLossOfTheCatalogAndFourNodes(t *testing.T) {
 }
 
 func TestTrashKeepsHidesAndExpires(t *testing.T) {
-	f, ctx := startTrashFixture(t, 12, "15s"), t.Context()
+	f, ctx := startTrashFixture(t, 12, "--trash-retention=15s"), t.Context()
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
 		"index.m3u8": {Data: []byte("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n")},

@@ -35,13 +35,6 @@ type Cluster struct {
 	Config localcluster.Config
 }
 
-// Most tests expect a delete to free its space. The others set --trash-retention, which takes precedence.
-func init() {
-	if _, isSet := os.LookupEnv("VODSTORE_TRASH_RETENTION"); !isSet {
-		_ = os.Setenv("VODSTORE_TRASH_RETENTION", "0s") // The name is valid.
-	}
-}
-
 // Start starts a cluster. It fills in config's Executable, Directory and BasePort where unset.
 func Start(t testing.TB, config localcluster.Config) *Cluster {
 	t.Helper()
