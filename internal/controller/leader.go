@@ -90,7 +90,11 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, m
 	l.replicas = replicas.New(replicas.Config{
 		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Logger: logger, IsEnabled: settings.Policy.Replicas, BudgetFraction: settings.ExtraCopyFraction,
 		GetCrowdBytes: func() int64 { return l.planning.planner.GetStatistics().ExtraBytes },
-		IsRepairing:   func() bool { return l.repairer.GetProgress().QueuedCount > 0 }, IsRecovering: l.collector.IsSuspended,
+		IsRepairing: func() bool {
+			repairCount, _ := l.repairer.CountPendingCopies()
+			return repairCount > 0
+		},
+		IsRecovering: l.collector.IsSuspended,
 	})
 	return l
 }

@@ -124,9 +124,14 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send("retired_copies", "Retired copies that wait to be deleted.", float64(status.Garbage.PendingCopies), nil)
 	send("unknown_copies", "Files of versions that the catalog does not know.", float64(status.Garbage.UnknownCopies), nil)
 	send("deletion_suspended", "1 from a restore until the inventories are reconciled.", convertToGauge(status.Garbage.DeletionSuspended), nil)
+	if trash, isKnown := l.collector.GetTrashTotals(); isKnown {
+		send("trash_versions", "Versions of deleted videos that can still be restored.", float64(trash.VersionCount), nil)
+		send("trash_bytes", "Space that those versions hold.", float64(trash.StoredBytes), nil)
+	}
 	send("active_videos", "Video versions that the planner tracks.", float64(statistics.ActiveVideos), nil)
 	send("extra_copies", "Extra copies of hot videos.", float64(statistics.ExtraCopies), nil)
 	send("extra_copy_bytes", "Bytes of the extra copies.", float64(statistics.ExtraBytes), nil)
+	l.sendSheddingGauges(send)
 }
 
 func convertToGauge(value bool) float64 {
