@@ -43,6 +43,8 @@ func (t *trial) coordinate(ctx context.Context, records map[string]api.Video) {
 		return
 	}
 	t.recordProblem("inject service times", t.injectServiceTimes(ctx, 1))
+	addedNames, err := t.planAddedNodes()
+	t.recordProblem("plan the added nodes", err)
 
 	var group sync.WaitGroup
 	group.Go(func() { t.announcePremieres(ctx) })
@@ -53,8 +55,11 @@ func (t *trial) coordinate(ctx context.Context, records map[string]api.Video) {
 	group.Go(func() { t.sampleCluster(ctx) })
 	group.Go(func() { t.measureGatewayCounters(ctx) })
 	group.Go(func() { t.sampleProcesses(ctx) })
-	for _, fault := range s.Faults {
-		group.Go(func() { t.recordProblem("fault "+fault.Name, t.applyFault(ctx, fault, records)) })
+	for index, fault := range s.Faults {
+		group.Go(func() { t.recordProblem("fault "+fault.Name, t.applyFault(ctx, fault, addedNames[index], records)) })
+	}
+	for _, window := range s.ListWindows() {
+		group.Go(func() { t.recordProblem(window.Name, t.checkTotals(ctx, window)) })
 	}
 	group.Wait()
 	t.checkExits()

@@ -102,8 +102,11 @@ func (c *Cluster) planProcesses(config Config) error {
 	for index := range config.StorageNodes {
 		storageIndexes[index] = true
 	}
-	for _, index := range slices.Sorted(maps.Keys(storageIndexes)) {
+	c.planStorageNode = func(index int) error {
 		var flags []string
+		if config.ZoneCount > 0 {
+			flags = append(flags, "--zone", fmt.Sprint("zone-", index%config.ZoneCount))
+		}
 		if config.AllowInjection {
 			flags = append(flags, "--allow-injection")
 		}
@@ -115,8 +118,22 @@ func (c *Cluster) planProcesses(config Config) error {
 			flags = append(flags, "--flash-dir", directory, "--flash-bytes", strconv.FormatInt(config.FlashBytes, 10))
 		}
 		addProcess(cluster.RoleStorage, index, ports.allocateAddress(1), flags...)
+		return ports.err
 	}
-	return ports.err
+	for _, index := range slices.Sorted(maps.Keys(storageIndexes)) {
+		if err := c.planStorageNode(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PlanStorageNode adds a storage node to Processes without starting it, and returns its name. Restart starts it.
+// It must not run concurrently with another method.
+func (c *Cluster) PlanStorageNode() (string, error) {
+	index := len(c.ListNames(cluster.RoleStorage))
+	name := getProcessName(cluster.RoleStorage, index)
+	return name, errors.Join(c.planStorageNode(index), os.MkdirAll(c.getDataDirectory(name), 0o700))
 }
 
 // checkMemberDirectories fails if no member has data, because they would wait without end.

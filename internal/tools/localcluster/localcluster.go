@@ -37,6 +37,7 @@ type Config struct {
 	Executable        string // the vodstore binary; default: the running one
 	Directory         string
 	StorageNodes      int
+	ZoneCount         int // the storage nodes belong to zone-0, zone-1 and so on in turn; 0 for no zones
 	Gateways          int
 	ShardCount        int // used only when Directory is new
 	BasePort          int
@@ -64,6 +65,8 @@ type Cluster struct {
 	Directory            string     `json:"-"`
 
 	lock *flock.Flock
+	// planStorageNode appends the storage node with the given index to Processes.
+	planStorageNode func(index int) error
 }
 
 func (c *Config) applyDefaults() (err error) {

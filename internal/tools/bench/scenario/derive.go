@@ -183,15 +183,17 @@ func (s *Scenario) GetSwitchInterval(at time.Duration) time.Duration {
 // ListWindows returns every window of the report with its effective limits: the whole run, then
 // one for each premiere's audience, each fault and each declared window.
 func (s *Scenario) ListWindows() []Window {
-	// A minimum applies to the window that states it, and is not inherited.
+	// A minimum or a total applies to the window that states it, and is not inherited.
 	inherited := s.Limits
-	inherited.MinEfficiency, inherited.MinSpareUse = 0, 0
+	inherited.MinEfficiency, inherited.MinSpareUse, inherited.MinRepairs, inherited.MaxCatalogReads = 0, 0, 0, 0
 	windows := []Window{{Name: RunWindow, Duration: s.Duration, Limits: &s.Limits}}
 	for _, premiere := range s.Premieres {
 		windows = append(windows, Window{premiere.Name, premiere.At, s.Duration - premiere.At, cmp.Or(premiere.Limits, &inherited)})
 	}
 	for _, fault := range s.Faults {
-		windows = append(windows, Window{fault.Name, fault.At, fault.Duration, cmp.Or(fault.Limits, &inherited)})
+		if fault.At >= 0 {
+			windows = append(windows, Window{fault.Name, fault.At, fault.Duration, cmp.Or(fault.Limits, &inherited)})
+		}
 	}
 	for _, window := range s.Windows {
 		windows = append(windows, Window{window.Name, window.At, window.Duration, cmp.Or(window.Limits, &inherited)})

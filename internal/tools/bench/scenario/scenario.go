@@ -60,6 +60,8 @@ type Scenario struct {
 type Cluster struct {
 	Policy   string `yaml:"policy"`
 	Gateways int    `yaml:"gateways"`
+	// Zones is the number of zones, zone-0 and so on, to which the storage nodes belong in turn; 0 means none.
+	Zones int `yaml:"zones"`
 	// CacheFraction is each gateway's cache size as a fraction of the catalog's bytes.
 	CacheFraction float64 `yaml:"cache_fraction"`
 	// CacheBytes is added to each gateway's cache.
@@ -89,6 +91,8 @@ type SharedCache struct {
 	Bytes bytesize.Size `yaml:"bytes"`
 	// Authorize sends each request's URI to a gateway first, as deploy/nginx does.
 	Authorize bool `yaml:"authorize"`
+	// LossAt lists the times at which the cache loses its content, in ascending order.
+	LossAt []time.Duration `yaml:"loss_at"`
 }
 
 // ServerGroup is a set of storage nodes whose mean service times, hiccups excluded, are evenly
@@ -244,7 +248,8 @@ type Behavior struct {
 // BehaviorChange changes what the ordinary viewers do at At.
 type BehaviorChange struct {
 	At time.Duration `yaml:"at"`
-	// SeekShare of the viewers seek once and PauseShare pause for Pause, each at a random time within Spread.
+	// SeekShare of the viewers seek once, LeaveShare leave and PauseShare pause for Pause, each at a random time within Spread.
+	LeaveShare float64       `yaml:"leave_share"`
 	SeekShare  float64       `yaml:"seek_share"`
 	PauseShare float64       `yaml:"pause_share"`
 	Pause      time.Duration `yaml:"pause"`
@@ -272,18 +277,20 @@ const (
 	ActionPause   = "pause" // SIGSTOP, and SIGCONT after the duration
 	ActionKill    = "kill"  // SIGKILL, and a restart after the duration
 	ActionWipe    = "wipe"  // SIGKILL, and an immediate restart on an empty data directory
-	ActionSlow    = "slow"  // service times multiplied by the factor for the duration
+	ActionSlow    = "slow"  // service times multiplied by the factor for the duration; other roles run for 1/factor of the time
+	ActionAdd     = "add"   // new storage nodes with the disks of the existing ones
 	ActionDrain   = "drain"
 	ActionRestart = "restart" // SIGTERM and a restart, of one node after another during the duration
 )
 
-// The fault targets, besides a role, a node's name and a premiere's name.
+// The fault targets, besides a role, a node's name, a zone and a premiere's name.
 const (
+	TargetAll       = "all"
 	TargetHottest   = "hottest"
 	TargetOnePerSet = "one-per-set"
 )
 
-// Fault applies Action to Count nodes of Target, and defines a window of the report.
+// Fault applies Action to Count nodes of Target, and defines a window of the report unless it begins in the warm-up.
 type Fault struct {
 	Name     string        `yaml:"name"`
 	At       time.Duration `yaml:"at"`
@@ -323,4 +330,8 @@ type Limits struct {
 	IdleDisks bool `yaml:"idle_disks" json:"idle_disks,omitempty"`
 	// MinSpareUse is the part of the capacity left by playback that pending copies must use.
 	MinSpareUse float64 `yaml:"min_spare_use" json:"min_spare_use,omitempty"`
+	// MinRepairs is the number of repairs that must complete.
+	MinRepairs int64 `yaml:"min_repairs" json:"min_repairs,omitempty"`
+	// MaxCatalogReads limits the bytes that the disks read, as a multiple of the catalog's, unless it is 0.
+	MaxCatalogReads float64 `yaml:"max_catalog_reads" json:"max_catalog_reads,omitempty"`
 }

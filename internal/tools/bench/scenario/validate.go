@@ -98,6 +98,7 @@ func (s *Scenario) Validate() error {
 	checkRange(&p, "duration", s.Duration, time.Second, maxDuration)
 	checkRange(&p, "load", s.Load, 0.001, maxLoad)
 	checkRange(&p, "cluster.gateways", s.Cluster.Gateways, 1, 100)
+	checkRange(&p, "cluster.zones", s.Cluster.Zones, 0, len(s.ListInjections()))
 	checkRange(&p, "cluster.cache_fraction", s.Cluster.CacheFraction, 0, 1)
 	checkRange(&p, "cluster.gateway_memory_share", s.Cluster.GatewayMemoryShare, 0, 1)
 	checkRange(&p, "cluster.extra_copy_fraction", s.Cluster.ExtraCopyFraction, 0, 10)
@@ -195,6 +196,12 @@ func (s *Scenario) validateAudience(p *problems) {
 		checkRange(p, fmt.Sprintf("load_changes[%d].factor", index), change.Factor, 0, 1e5)
 		earliest = change.At
 	}
+	earliest = -s.Warmup
+	for index, at := range s.SharedCache.LossAt {
+		checkRange(p, fmt.Sprintf("shared_cache.loss_at[%d]", index), at, earliest, s.Duration)
+		earliest = at
+	}
+	p.require(len(s.SharedCache.LossAt) == 0 || s.SharedCache.Bytes > 0, "shared_cache.loss_at needs shared_cache.bytes")
 }
 
 func (s *Scenario) validateBehaviorChanges(p *problems) {
@@ -203,6 +210,7 @@ func (s *Scenario) validateBehaviorChanges(p *problems) {
 		key := fmt.Sprintf("behavior_changes[%d].", index)
 		checkRange(p, key+"at", change.At, earliest, s.Duration)
 		checkRange(p, key+"seek_share", change.SeekShare, 0, 1)
+		checkRange(p, key+"leave_share", change.LeaveShare, 0, 1)
 		checkRange(p, key+"pause_share", change.PauseShare, 0, 1)
 		checkRange(p, key+"spread", change.Spread, 0, maxDuration)
 		checkRange(p, key+"seek_interval", cmp.Or(change.SeekInterval, time.Second), time.Second, maxDuration)
@@ -217,6 +225,9 @@ func (s *Scenario) validateBehaviorChanges(p *problems) {
 
 func (s *Scenario) validateEvents(p *problems) {
 	storageTargets := []string{TargetHottest, TargetOnePerSet, string(cluster.RoleStorage)}
+	for index := range s.Cluster.Zones {
+		storageTargets = append(storageTargets, fmt.Sprint("zone-", index))
+	}
 	totalShare := 0.0
 	for index, premiere := range s.Premieres {
 		key := fmt.Sprintf("premieres[%d].", index)
@@ -228,16 +239,18 @@ func (s *Scenario) validateEvents(p *problems) {
 		storageTargets = append(storageTargets, premiere.Name)
 	}
 	checkRange(p, "the sum of the premieres' shares", totalShare, 0, 1)
-	actions := []string{ActionPause, ActionKill, ActionWipe, ActionSlow, ActionDrain, ActionRestart}
+	actions := []string{ActionPause, ActionKill, ActionWipe, ActionSlow, ActionDrain, ActionRestart, ActionAdd}
 	for index, fault := range s.Faults {
 		key := fmt.Sprintf("faults[%d].", index)
 		p.require(slices.Contains(actions, fault.Action), "%saction is %q, expected one of %v", key, fault.Action, actions)
 		checkRange(p, key+"count", fault.Count, 1, maxServerCount)
 		role, _, _ := strings.Cut(fault.Target, "-")
 		isStorage := role == string(cluster.RoleStorage) || slices.Contains(storageTargets, fault.Target)
-		p.require(isStorage || slices.Contains(roles, cluster.Role(role)), "%starget is %q, expected a role, a node's name or one of %v", key, fault.Target, storageTargets)
-		p.require(isStorage || fault.Action == ActionPause || fault.Action == ActionKill || fault.Action == ActionRestart, "%saction %q applies to storage nodes, but the target is %q", key, fault.Action, fault.Target)
-		p.require(fault.Action != ActionWipe || s.Cluster.Fill == 0, "%saction %q cannot be combined with cluster.fill", key, fault.Action)
+		p.require(isStorage || fault.Target == TargetAll || slices.Contains(roles, cluster.Role(role)), "%starget is %q, expected all, a role, a node's name or one of %v", key, fault.Target, storageTargets)
+		p.require(isStorage || !slices.Contains([]string{ActionWipe, ActionDrain, ActionAdd}, fault.Action), "%saction %q applies to storage nodes, but the target is %q", key, fault.Action, fault.Target)
+		p.require(fault.Action != ActionWipe && fault.Action != ActionAdd || s.Cluster.Fill == 0, "%saction %q cannot be combined with cluster.fill", key, fault.Action)
+		checkRange(p, key+"at", fault.At, -s.Warmup, s.Duration)
+		p.require(fault.At >= 0 || fault.Limits == nil, "%slimits cannot be checked, because at (%v) is in the warm-up", key, fault.At)
 		if fault.Action == ActionSlow {
 			checkRange(p, key+"factor", fault.Factor, 1, 1000)
 		}
@@ -254,6 +267,8 @@ func (s *Scenario) validateEvents(p *problems) {
 		checkRange(p, window.Name+".limits.min_efficiency", window.Limits.MinEfficiency, 0, maxLoad)
 		checkRange(p, window.Name+".limits.stall_ratio", window.Limits.StallRatio, 0, 1)
 		checkRange(p, window.Name+".limits.min_spare_use", window.Limits.MinSpareUse, 0, 1)
+		checkRange(p, window.Name+".limits.min_repairs", window.Limits.MinRepairs, 0, 1e9)
+		checkRange(p, window.Name+".limits.max_catalog_reads", window.Limits.MaxCatalogReads, 0, 1e6)
 		p.require(window.Limits.MinSpareUse == 0 || !s.HasPhysicalDisks(), "%s.limits.min_spare_use is not measured on a fleet with bytes_per_second", window.Name)
 	}
 	p.require(s.EfficiencyWindow == "" || names[s.EfficiencyWindow], "efficiency_window is %q, which names no window", s.EfficiencyWindow)

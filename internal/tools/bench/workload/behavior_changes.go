@@ -18,6 +18,9 @@ func (w *Workload) applyBehaviorChanges(random *rand.Rand, session *Session) {
 			}
 		}
 		at := change.At + time.Duration(random.Float64()*float64(change.Spread))
+		if change.LeaveShare > 0 && random.Float64() < change.LeaveShare && session.truncateAt(at) {
+			return
+		}
 		if random.Float64() < change.SeekShare && session.truncateAt(at) {
 			session.addSeek(random)
 			session.drawRemainder(random, seekInterval)

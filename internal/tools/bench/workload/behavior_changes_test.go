@@ -32,7 +32,8 @@ func TestBehaviorChangesApplyAtTheirTimes(t *testing.T) {
 behavior_changes:
   - {at: 2m, seek_share: 0.5, spread: 10s}
   - {at: 4m, pause_share: 0.3, pause: 90s}
-  - {at: 7m, seek_interval: 30s}`)
+  - {at: 7m, seek_interval: 30s}
+  - {at: 9m30s, leave_share: 0.8}`)
 	generated := New(s)
 	sessions := generated.ListSessions(Shard{Count: 1}, s.Duration)
 	countViewers := func(at time.Duration) (viewerCount float64) {
@@ -47,6 +48,7 @@ behavior_changes:
 	for minute, expectedSeeks := range map[time.Duration]float64{1: 1.0 / 3, 2: 1.0/3 + 0.5, 6: 1.0 / 3, 8: 2} {
 		require.InEpsilon(t, expectedSeeks, seekCounts[minute]/countViewers(minute*time.Minute), 0.05, "minute %d", minute)
 	}
+	require.InEpsilon(t, 0.2, countViewers(571*time.Second)/countViewers(569*time.Second), 0.05)
 	require.Len(t, pauseCounts, 1)
 	require.InEpsilon(t, 0.3, pauseCounts[4]/countViewers(4*time.Minute), 0.05)
 }
