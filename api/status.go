@@ -11,6 +11,7 @@ type Status struct {
 	Health     Health           `json:"health"`
 	Storage    StorageStatus    `json:"storage"`
 	Playback   PlaybackStatus   `json:"playback"`
+	Shedding   SheddingStatus   `json:"shedding"`
 	Durability DurabilityStatus `json:"durability"`
 	Repairs    Progress         `json:"repairs"`
 	// Moves covers drains, rebalancing, the optimizer's moves and extra copies.
@@ -48,6 +49,10 @@ type PlaybackStatus struct {
 	StartupP99Seconds float64 `json:"startup_p99_seconds"`
 	// StallRatio is the stalled fraction of the watch time, estimated from the segments that missed their deadlines.
 	StallRatio float64 `json:"stall_ratio"`
+	// LimitingResource is the most frequent cause of refused starts and stalls, or empty without any.
+	LimitingResource Resource `json:"limiting_resource,omitempty"`
+	// LimitingNodes names the gateways or storage nodes that lack it, unless the whole fleet does.
+	LimitingNodes []string `json:"limiting_nodes,omitempty"`
 }
 
 // DurabilityStatus counts video versions by their available home fragments.

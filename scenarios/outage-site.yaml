@@ -1,9 +1,9 @@
 # The site of the outage-*.yaml files at 90% of its capacity, without a fault: 16 slow disks in 4 zones.
 version: 1
-viewers: 380
+viewers: 350
 preroll: 1s
-ramp: 40s
-warmup: 60s
+ramp: 60s
+warmup: 90s
 duration: 90s
 metadata_byte_scale: 0.004
 wait_for_replicas: true

@@ -82,7 +82,7 @@ func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
 		Utilization: status.Utilization, BacklogSeconds: model.AverageBacklogs(status.Queues),
 		BackgroundRate: status.BackgroundRate, UploadRate: status.UploadRate,
 		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes,
-		CacheBytes: status.CacheBytes, FlashBytes: status.FlashBytes, MemoryBytes: status.MemoryBytes, UnusedRatio: status.UnusedRatio,
+		CacheBytes: status.CacheBytes, FlashBytes: status.FlashBytes, MemoryBytes: status.MemoryBytes - status.AssignedMemoryBytes, UnusedRatio: status.UnusedRatio,
 	}
 }
 

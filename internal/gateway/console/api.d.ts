@@ -82,6 +82,7 @@ declare namespace Api {
     };
     durability: Durability; replicas?: { count: number; bytes: number; budget_bytes: number };
     repairs: Progress; moves: Progress;
+    shedding?: { defers_filling: boolean; max_bitrate: number; adaptive_share: number; sheddable_share: number; reserve: number };
   }
 }
 

@@ -25,6 +25,7 @@ type reportBuilder struct {
 func (s *Server) FillReport(report *control.GatewayReport) {
 	counters, takeIncrease := &report.Playback, s.report.takeIncrease
 	report.Demand, counters.Viewers = s.demand.TakeReport(), s.countViewers()
+	report.Demand.Shedding = s.shedder.TakeReport()
 	report.Demand.CacheBytes = s.Cache.GetCapacity()
 	s.report.mutex.Lock()
 	defer s.report.mutex.Unlock()

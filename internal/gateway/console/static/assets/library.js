@@ -3,6 +3,7 @@ import { ApiError, formatIfMatch, formatVideoPath, getJsonUnless, hasStatus, sen
 import { askConfirmation, create, createButton, createFailure, createRow, createVideoLink, createWrappingTable, setChildren, showError, showNotice, sleep, updateChildren } from "./dom.js";
 import { describeVersion, formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { VideoSearch } from "./search.js";
+import { describeRestorability } from "./trash.js";
 import { enqueueUploads, uploadList } from "./upload.js";
 
 const typingDelayMs = 200;
@@ -19,7 +20,7 @@ export async function confirmAndDelete(video) {
   try {
     if (listed) {
       const retained = listed.retained_count > 0 ? ` and ${formatCount(listed.retained_count, "retained version")}` : "";
-      if (!(await askConfirmation(`Delete ${id}, with ${describeVersion(video)}${retained}? Its running streams end, and it cannot be restored.`, "Delete"))) return false;
+      if (!(await askConfirmation(`Delete ${id}, with ${describeVersion(video)}${retained}? Its running streams end, and ${await describeRestorability()}.`, "Delete"))) return false;
       // If-Match covers only the current version, which a replacement and a rollback leave as it was.
       const isUnseen = (/** @type {Api.Version} */ other) => !listed.versions.some((known) => known.version === other.version);
       if ((await getVersions(id))?.versions.some(isUnseen)) throw new ApiError(412, "");

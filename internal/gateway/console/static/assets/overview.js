@@ -107,7 +107,9 @@ function renderFigures() {
   const title = create("div", "title", create("h1", {}, "Overview"),
     latest && create("span", "muted", latest.controller ? `Led by ${latest.controller}, policy ${latest.policy}` : "No controller leads"));
   if (!latest) return updateChildren(figures, title);
-  const warnings = (latest.warnings ?? []).map((warning) => create("div", "notice warning", warning));
+  const maxBitrate = latest.shedding?.max_bitrate;
+  const sheddingNotices = maxBitrate ? [`The disks are overloaded, so players are limited to ${(maxBitrate / 1e6).toPrecision(3)} Mbit/s.`] : [];
+  const warnings = [...latest.warnings ?? [], ...sheddingNotices].map((warning) => create("div", "notice warning", warning));
   const countOpen = (/** @type {Api.Progress | undefined} */ progress) => progress && progress.pending + progress.running;
   updateChildren(figures, title, createStatistics(latest), create("div", { className: "warnings", hidden: warnings.length === 0 }, ...warnings),
     create("div", "charts",
@@ -116,6 +118,7 @@ function renderFigures() {
       createHistoryCard("Stall ratio", formatPercent, 0.002, { Estimated: (s) => s.playback?.stall_ratio }),
       createHistoryCard("Starts per second", formatNumber, 2, { Admitted: (s) => s.playback?.starts_per_second, Refused: (s) => s.playback?.refusals_per_second }),
       createHistoryCard("Server utilization", formatPercent, 1, { Mean: (s) => s.storage.mean_utilization, Busiest: (s) => s.storage.max_utilization }),
+      createHistoryCard("Admission reserve", formatPercent, 0.25, { Reserve: (s) => s.shedding?.reserve, Sheddable: (s) => s.shedding?.sheddable_share }),
       createHistoryCard("Open fragment copies", formatNumber, 4, { Moves: (s) => countOpen(s.moves), Repairs: (s) => countOpen(s.repairs) })));
 }
 

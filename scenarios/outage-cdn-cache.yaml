@@ -1,0 +1,12 @@
+# A CDN that serves five times the site's capacity loses its cache. The disks may read each segment once.
+extends: outage-site.yaml
+viewers: 1750
+ramp: 90s
+warmup: 120s
+catalog:
+  groups:
+    - {videos: 12, length: 10m, zipf: 0.5}
+shared_cache: {bytes: 100MB, loss_at: [10s]}
+limits: {admitted_only: true, no_refusals: false}
+windows:
+  - {name: refill, at: 10s, limits: {admitted_only: true, max_catalog_reads: 1.2}}
