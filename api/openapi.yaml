@@ -421,6 +421,17 @@ paths:
         "204": {description: The video has no announcement any more.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/videos/{id}/settings:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getSettings
+      summary: Get what is needed, besides the source, to store the current version again
+      responses:
+        "200":
+          description: The settings at one moment.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VideoSettings"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/videos/{id}/availability:
     parameters: [{$ref: "#/components/parameters/VideoID"}]
     get:
@@ -980,6 +991,23 @@ components:
       properties:
         videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
         cluster_id: {type: string, description: The same on all gateways of a cluster.}
+    VideoSettings:
+      type: object
+      required: [id, version, size, sha256, format]
+      properties:
+        id: {type: string}
+        version: {type: string}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        format: {type: string, enum: [synthetic, mp4, matroska, mpegts, hls, title]}
+        source_name: {type: string}
+        segment_bytes: {type: integer, description: Only a synthetic video has it.}
+        playlists: {type: array, items: {type: string}, description: The playlists and the MPD of a package that are served.}
+        public_patterns: {type: array, items: {type: string}}
+        hidden_patterns: {type: array, items: {type: string}}
+        hidden_files: {type: array, items: {type: string}, description: The paths in this version that hidden_patterns select.}
+        period: {$ref: "#/components/schemas/Period"}
+        withdrawn: {type: boolean}
     Period:
       type: object
       properties:

@@ -88,3 +88,9 @@ func (c *Client) GetClusterID(ctx context.Context) (string, error) {
 	err := c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/videos?limit=1&with_cluster_id=true"}, nil, &page)
 	return page.ClusterID, err
 }
+
+// GetSettings returns what is needed, besides the source, to store the current version again.
+func (c *Client) GetSettings(ctx context.Context, id string) (settings *api.VideoSettings, err error) {
+	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: "/settings", slowResponse: true}, nil, &settings)
+	return settings, err
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/cli"
 	"github.com/sovira/vodstore/internal/cli/admin"
 	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/export"
 	"github.com/sovira/vodstore/internal/cli/importer"
 	"github.com/sovira/vodstore/internal/cli/upload"
 )
@@ -28,6 +29,7 @@ type commandLine struct {
 
 	Upload    upload.Command       `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
 	Import    importer.Command     `cmd:"" group:"Videos" help:"Store the videos and packages of an S3 bucket."`
+	Mirror    export.Command       `cmd:"" group:"Videos" help:"Copy all videos to an S3 bucket, as plain files that import restores."`
 	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
 	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
 	Search    cli.SearchCommand    `cmd:"" group:"Videos" help:"Find the videos whose IDs contain some words."`

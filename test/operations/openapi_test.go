@@ -117,7 +117,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 		call(operationID, http.StatusOK, "", "")
 	}
 	call("setPeriod", http.StatusOK, "", `{"from": "2200-01-01T00:00:00Z"}`)
-	for _, operationID := range []string{"getAvailability", "getVideo", "withdrawVideo", "publishVideo"} {
+	for _, operationID := range []string{"getAvailability", "getSettings", "getVideo", "withdrawVideo", "publishVideo"} {
 		call(operationID, http.StatusOK, "", "")
 	}
 	call("getLink", http.StatusOK, "?lifetime_seconds=60", "")

@@ -52,3 +52,13 @@ func PrintSummary(output io.Writer, failureCount int, summary string) error {
 	_, err := fmt.Fprintln(output, summary)
 	return err
 }
+
+// CheckWorkerFlags validates --parallel, --shard-index and --shard-count.
+func CheckWorkerFlags(parallel int, shardIndex, shardCount uint64) error {
+	if parallel < 1 {
+		return fmt.Errorf("--parallel is %d, expected at least 1", parallel)
+	} else if shardIndex >= shardCount {
+		return fmt.Errorf("--shard-index is %d, expected less than --shard-count, %d", shardIndex, shardCount)
+	}
+	return nil
+}

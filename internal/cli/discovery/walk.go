@@ -114,6 +114,9 @@ func (w *walker) startDirectory(ctx context.Context, directory string) {
 	})
 }
 
+// ExportMarkerName is the object that marks its directory as the target of `vodstore mirror`.
+const ExportMarkerName = "vodstore-export.json"
+
 // walkDirectory visits no entry until it knows that the directory has no playlist, which may sort after its segments.
 func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	var pending []File
@@ -131,6 +134,12 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	for entry, err := range w.source.ListFiles(ctx, directory, false) {
 		if err != nil {
 			return err
+		}
+		if entry.Name == directory+ExportMarkerName { // Its files include deleted and withdrawn videos.
+			if w.isInShard(directory) {
+				w.VisitIgnored(directory, "an export: import this directory by itself")
+			}
+			return nil
 		}
 		if entryCount++; entryCount <= maxTreeFileCount && w.needsTree(entry) {
 			return w.walkTree(ctx, directory)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/export"
 	"github.com/sovira/vodstore/internal/cli/importer/importplan"
-	"github.com/sovira/vodstore/internal/cli/importer/s3source"
+	"github.com/sovira/vodstore/internal/cli/s3bucket"
 	"github.com/sovira/vodstore/internal/cli/upload"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -42,18 +44,12 @@ type importFlags struct {
 	ShardCount         uint64          `default:"1" help:"Number of processes that divide the import."`
 	ShardIndex         uint64          `help:"The part of this process, from 0."`
 	WorkDir            string          `type:"path" help:"Holds the plan, the titles in transfer and the record of what was imported. Default: in the user's cache directory."`
-	S3                 s3source.Config `embed:"" group:"S3"`
+	S3                 s3bucket.Config `embed:"" group:"S3"`
 	command.Connection `embed:""`
 }
 
 func (f *importFlags) Validate() error {
-	switch {
-	case f.Parallel < 1:
-		return fmt.Errorf("--parallel is %d, expected at least 1", f.Parallel)
-	case f.ShardIndex >= f.ShardCount:
-		return fmt.Errorf("--shard-index is %d, expected less than --shard-count, %d", f.ShardIndex, f.ShardCount)
-	}
-	return nil
+	return command.CheckWorkerFlags(f.Parallel, f.ShardIndex, f.ShardCount)
 }
 
 type applyFlags struct {
@@ -73,10 +69,22 @@ func (c *importRunCommand) Run(ctx context.Context, connection *client.Client) e
 		return err
 	}
 	defer run.close()
-	if err := run.derivePlan(ctx, &c.Planning); err != nil {
+	if isExport, err := export.IsExport(ctx, run.bucket); err == nil && isExport { // The plan reports a failed listing.
+		return c.restoreExport(ctx, run)
+	} else if err := run.derivePlan(ctx, &c.Planning); err != nil {
 		return err
 	}
 	return run.applyPlan(ctx, c.Applying)
+}
+
+func (c *importRunCommand) restoreExport(ctx context.Context, run *importer) error {
+	if !reflect.DeepEqual(c.Planning, PlanFlags{Source: c.Planning.Source, Reimport: c.Planning.Reimport}) {
+		return fmt.Errorf("%s is an export, whose records have the IDs and settings: pass no flag that selects or names titles", c.Planning.Source)
+	}
+	return (&export.Restore{
+		Client: run.client, Bucket: run.bucket, Parallel: run.Parallel, ShardIndex: run.ShardIndex, ShardCount: run.ShardCount, WorkDirectory: run.workspace.stagingDirectory,
+		IsDryRun: c.Applying.DryRun, IsJSON: run.JSON, Replaces: c.Applying.Replace, IncludesDeleted: c.Planning.Reimport,
+	}).Run(ctx)
 }
 
 type importPlanCommand struct {

@@ -14,7 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/cli/importer/importplan"
 	"github.com/sovira/vodstore/internal/cli/importer/lookupcache"
-	"github.com/sovira/vodstore/internal/cli/importer/s3source"
+	"github.com/sovira/vodstore/internal/cli/s3bucket"
 	"github.com/sovira/vodstore/internal/cli/upload"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -26,7 +26,7 @@ type importer struct {
 	*importFlags
 	client *client.Client
 	// bucket is the source of a derived plan. A saved plan uses only its connection.
-	bucket    *s3source.Bucket
+	bucket    *s3bucket.Bucket
 	workspace *importWorkspace
 	display   *command.Progress
 	plan      *importplan.Plan
@@ -40,7 +40,7 @@ type importer struct {
 // startImporter takes an empty source for a saved plan. Runs with different purposes may share a source.
 func startImporter(ctx context.Context, connection *client.Client, flags *importFlags, source, purpose string) (i *importer, err error) {
 	i = &importer{importFlags: flags, client: connection, origins: lookupcache.New[originIndex]()}
-	if i.bucket, err = s3source.Open(cmp.Or(source, "s3://plan"), flags.S3); err != nil {
+	if i.bucket, err = s3bucket.Open(cmp.Or(source, "s3://plan"), flags.S3); err != nil {
 		return nil, err
 	}
 	clusterID, err := connection.GetClusterID(ctx) // A wrong --gateway fails here, and not after importRetryTimeout.

@@ -27,7 +27,7 @@ var patternsByScope = map[credentials.Scope][]string{
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
 		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "/v1/videos/{id}/source", "/v1/changes"},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "/v1/changes"},
 	credentials.ScopeDelete: {
 		"GET /v1/videos", "/v1/search", "DELETE /v1/videos/{id}", "/v1/videos/{id}/withdraw",
 		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes",

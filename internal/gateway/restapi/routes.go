@@ -92,6 +92,7 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"DELETE /v1/trash/{id}":         s.writeVideoOnce(http.StatusOK, withVideoID(s.eraseVideo)),
 		"POST /v1/videos/{id}/undelete": s.writeVideoOnce(http.StatusOK, withVideoID(s.undeleteVideo)),
 
+		"GET /v1/videos/{id}/settings":     repeatAfterRemoval(withVideoID(s.getSettings)),
 		"GET /v1/videos/{id}/availability": withVideoID(s.getAvailability),
 		"PUT /v1/videos/{id}/availability": s.writeVideoOnce(http.StatusOK, withPrecondition(s.putAvailability)),
 		"POST /v1/videos/{id}/withdraw":    s.writeVideoOnce(http.StatusOK, withPrecondition(s.withdrawVideo)),

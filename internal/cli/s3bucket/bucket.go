@@ -1,5 +1,5 @@
-// Package s3source lists and downloads the objects of an S3 bucket.
-package s3source
+// Package s3bucket lists, reads and writes the objects of an S3 bucket.
+package s3bucket
 
 import (
 	"fmt"
@@ -55,7 +55,7 @@ func (b *Bucket) WithLocation(location string) (*Bucket, error) {
 	other := *b
 	rest, hasScheme := strings.CutPrefix(location, "s3://")
 	if other.name, other.prefix, _ = strings.Cut(strings.TrimSuffix(rest, "/")+"/", "/"); !hasScheme || other.name == "" {
-		return nil, fmt.Errorf("the source is %q, expected s3://BUCKET/PREFIX", location)
+		return nil, fmt.Errorf("the location is %q, expected s3://BUCKET/PREFIX", location)
 	}
 	return &other, nil
 }

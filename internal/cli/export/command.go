@@ -1,0 +1,187 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/cli/s3bucket"
+)
+
+// Command is `vodstore mirror`.
+type Command struct {
+	Copy   runCommand    `cmd:"" name:"run" default:"withargs" help:"Copy until the target has caught up. This is the default: vodstore mirror --to s3://BUCKET/PREFIX"`
+	Status statusCommand `cmd:"" help:"Show how far the target is behind, and the videos that have failed."`
+	Verify verifyCommand `cmd:"" help:"Read every exported video, and check its SHA-256."`
+}
+
+// Help returns the examples of the command's help.
+func (c *Command) Help() string {
+	return `'vodstore mirror run --help' lists the flags.
+
+Examples:
+
+	vodstore mirror --to s3://archive/library --follow
+	vodstore mirror status --to s3://archive/library
+	vodstore import s3://archive/library`
+}
+
+type targetFlags struct {
+	To string          `required:"" placeholder:"URL" help:"s3://BUCKET or s3://BUCKET/PREFIX."`
+	S3 s3bucket.Config `embed:"" group:"S3"`
+}
+
+func (f *targetFlags) openArchive() (archive, error) {
+	bucket, err := s3bucket.Open(f.To, f.S3)
+	if err == nil {
+		bucket.OnRetry = func(err error) { fmt.Fprintln(os.Stderr, command.EscapeControls("retrying "+err.Error())) }
+	}
+	return archive{bucket}, err
+}
+
+// openExisting refuses a directory that is no export.
+func (f *targetFlags) openExisting(ctx context.Context) (archive, error) {
+	target, err := f.openArchive()
+	if err != nil {
+		return target, err
+	}
+	stored, err := target.readMarker(ctx)
+	if err == nil && stored == nil {
+		err = fmt.Errorf("%s is no export: it has no %s", f.To, discovery.ExportMarkerName)
+	}
+	return target, err
+}
+
+type workerFlags struct {
+	Parallel   int    `default:"8" help:"Number of concurrent videos."`
+	ShardCount uint64 `default:"1" help:"Number of processes that divide the videos."`
+	ShardIndex uint64 `help:"The part of this process, from 0."`
+	WorkDir    string `type:"existingdir" help:"Holds the videos in transfer. Default: the temporary directory."`
+}
+
+func (f *workerFlags) Validate() error {
+	return command.CheckWorkerFlags(f.Parallel, f.ShardIndex, f.ShardCount)
+}
+
+type runCommand struct {
+	targetFlags `embed:""`
+	workerFlags `embed:""`
+
+	Follow             bool          `help:"Keep copying each change."`
+	Retention          time.Duration `default:"168h" help:"How long the files of a deleted or replaced video stay in the bucket."`
+	Compare            bool          `help:"Compare all videos again, instead of continuing from the last run."`
+	TakeOver           bool          `help:"Continue the export of another cluster, which this one replaces."`
+	command.Connection `embed:""`
+}
+
+func (c *runCommand) Run(ctx context.Context, connection *client.Client) error {
+	if c.Retention < 0 {
+		return fmt.Errorf("--retention is %s, expected at least 0", c.Retention)
+	}
+	target, err := c.openArchive()
+	if err != nil {
+		return err
+	}
+	e := &exporter{runCommand: c, client: connection, archive: target, report: newReport(c.JSON)}
+	if err := e.open(ctx); err != nil {
+		return err
+	} else if err := e.run(ctx); err != nil {
+		return err
+	}
+	return e.report.finish(len(e.progress.Failures))
+}
+
+type statusCommand struct {
+	targetFlags `embed:""`
+	MaxLag      time.Duration `placeholder:"DURATION" help:"Fail if a shard has not caught up within this time."`
+	JSON        bool          `help:"Print JSON."`
+}
+
+// Run fails if a video has failed.
+func (c *statusCommand) Run(ctx context.Context) error {
+	target, err := c.openExisting(ctx)
+	if err != nil {
+		return err
+	}
+	var failures error
+	byShard := map[string]*progress{}
+	var rows [][]any
+	for file, err := range target.ListFiles(ctx, stateDirectory, true) {
+		var stored *progress
+		if err == nil {
+			stored, err = readJSON[progress](ctx, target, file.Name)
+		}
+		if err != nil {
+			return err
+		} else if stored == nil {
+			continue
+		}
+		name, lag := strings.TrimSuffix(path.Base(file.Name), ".json"), time.Since(stored.CaughtUpAt)
+		byShard[name], rows = stored, append(rows, []any{name, stored.describe()})
+		if c.MaxLag > 0 && lag > c.MaxLag {
+			failures = errors.Join(failures, fmt.Errorf("shard %s has not caught up within %s", name, c.MaxLag))
+		}
+		for id, reason := range stored.Failures {
+			failures = errors.Join(failures, fmt.Errorf("%s: %s", id, reason))
+		}
+	}
+	if len(byShard) == 0 {
+		return errors.New("the export has no checkpoint yet")
+	}
+	return errors.Join(failures, (&command.Connection{JSON: c.JSON}).PrintResult(byShard, func(output command.Table) {
+		output.AddRow("SHARD", "PROGRESS")
+		for _, row := range rows {
+			output.AddRow(row...)
+		}
+	}))
+}
+
+func (p *progress) describe() string {
+	if p.IsComparing {
+		return fmt.Sprintf("comparing the videos after %q, %d failed", p.ComparedID, len(p.Failures))
+	} else if p.CaughtUpAt.IsZero() {
+		return fmt.Sprintf("copying the changes since its comparison, %d failed", len(p.Failures))
+	}
+	return fmt.Sprintf("has all changes until %s, %d failed", command.FormatTime(p.CaughtUpAt), len(p.Failures))
+}
+
+type verifyCommand struct {
+	targetFlags `embed:""`
+	workerFlags `embed:""`
+	JSON        bool `help:"Print JSON."`
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	target, err := c.openExisting(ctx)
+	if err != nil {
+		return err
+	}
+	results := newReport(c.JSON)
+	err = results.processVideos(ctx, target.listIDs(ctx), c.Parallel, func(ctx context.Context, id string) (outcome, error) {
+		if !discovery.IsInShard(id, c.ShardIndex, c.ShardCount) {
+			return "", nil
+		}
+		exported, err := target.readRecord(ctx, id)
+		if err != nil {
+			return outcomeFailed, err
+		} else if exported == nil || !exported.DeletedAt.IsZero() {
+			return "", nil
+		}
+		err = withStagingFile(c.WorkDir, func(source *os.File) error { return target.assembleSource(ctx, exported, source) })
+		if errors.Is(err, errInvalidObject) || errors.Is(err, s3bucket.ErrNoSuchKey) {
+			err = fmt.Errorf("%w; to copy it again, delete %s and run vodstore mirror --compare", err, target.FormatURL(formatRecordName(id)))
+		}
+		return outcomeVerified, err
+	}, nil)
+	if err != nil {
+		return err
+	}
+	return results.finish(results.counts[outcomeFailed])
+}

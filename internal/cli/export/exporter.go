@@ -1,0 +1,220 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// videosPerWorker sizes the part of a comparison between two reads of the change log, and so between two checkpoints.
+	videosPerWorker = 16
+	pollInterval    = time.Second
+	// idleCheckpointInterval bounds the age of progress.CaughtUpAt without changes.
+	idleCheckpointInterval = time.Minute
+	retryInterval          = time.Minute
+	expiryInterval         = time.Hour
+	maxFailureCount        = 1000
+)
+
+// progress is the checkpoint of one shard. It follows the work that it covers, which can be repeated.
+type progress struct {
+	// Cursor is the position in the change log.
+	Cursor string `json:"cursor"`
+	// IsComparing means that the videos after ComparedID, and then all records, have yet to be compared.
+	IsComparing bool   `json:"comparing,omitempty"`
+	ComparedID  string `json:"compared_id,omitempty"`
+	// Failures has the last error of each video that is not up to date.
+	Failures map[string]string `json:"failures,omitempty"`
+	// CaughtUpAt is a time before which every change, except those of Failures, was exported.
+	CaughtUpAt time.Time `json:"caught_up_at,omitzero"`
+}
+
+// exporter is one run of `vodstore mirror`.
+type exporter struct {
+	*runCommand
+	client   *client.Client
+	archive  archive
+	report   *report
+	progress *progress
+
+	savedAt, retriedAt, expiredAt time.Time
+}
+
+func (e *exporter) isInShard(id string) bool {
+	return discovery.IsInShard(id, e.ShardIndex, e.ShardCount)
+}
+
+func (e *exporter) getProgressName() string {
+	return fmt.Sprintf("%s%d-of-%d.json", stateDirectory, e.ShardIndex, e.ShardCount)
+}
+
+// open refuses the export of another cluster, whose videos of the same IDs it would replace.
+func (e *exporter) open(ctx context.Context) error {
+	clusterID, err := e.client.GetClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	stored, err := e.archive.readMarker(ctx)
+	if err != nil {
+		return err
+	} else if stored != nil && stored.ClusterID != clusterID && !e.TakeOver {
+		return fmt.Errorf("%s is the export of cluster %q, not of %q: choose another directory, or pass --take-over if this cluster replaces that one", e.archive.FormatURL(""), stored.ClusterID, clusterID)
+	} else if stored == nil || stored.ClusterID != clusterID {
+		if err := e.archive.RemoveDirectory(ctx, stateDirectory); err != nil {
+			return err
+		} else if err := e.archive.writeJSON(ctx, discovery.ExportMarkerName, marker{formatVersion, clusterID}); err != nil {
+			return err
+		}
+	}
+	if e.progress, err = readJSON[progress](ctx, e.archive, e.getProgressName()); err != nil && !errors.Is(err, errInvalidObject) {
+		return err
+	} else if e.progress == nil || e.Compare {
+		e.progress = &progress{}
+		return e.startComparison(ctx)
+	}
+	return nil
+}
+
+// startComparison takes the cursor first, so each change is in the listing or in the log.
+func (e *exporter) startComparison(ctx context.Context) error {
+	page, err := e.client.ListChanges(ctx, client.ChangeOptions{After: api.CursorNow})
+	if err == nil {
+		e.progress.Cursor, e.progress.IsComparing, e.progress.ComparedID = page.Cursor, true, ""
+	}
+	return err
+}
+
+// run returns once the export has caught up, or with Follow when ctx ends.
+func (e *exporter) run(ctx context.Context) error {
+	for {
+		isCaughtUp, err := e.runStep(ctx)
+		switch {
+		case !e.Follow && (err != nil || isCaughtUp):
+			return err
+		case client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden):
+			return err
+		case err != nil && ctx.Err() == nil:
+			fmt.Fprintln(os.Stderr, command.EscapeControls("retrying: "+err.Error()))
+		}
+		if (err != nil || isCaughtUp) && !wait.Sleep(ctx, pollInterval) {
+			return nil
+		}
+	}
+}
+
+// runStep exports a page of changes and, if that was the last, a part of the comparison.
+func (e *exporter) runStep(ctx context.Context) (isCaughtUp bool, _ error) {
+	startedAt := time.Now()
+	page, err := e.client.ListChanges(ctx, client.ChangeOptions{After: e.progress.Cursor})
+	if client.HasStatus(err, http.StatusGone) {
+		fmt.Fprintln(os.Stderr, "the change log has expired or was rebuilt, so all videos are compared")
+		return false, e.startComparison(ctx)
+	} else if err != nil {
+		return false, err
+	}
+	ids := listChangedIDs(page.Changes)
+	if time.Since(e.retriedAt) >= retryInterval {
+		ids, e.retriedAt = slices.AppendSeq(ids, maps.Keys(e.progress.Failures)), startedAt
+	}
+	if err := e.exportVideos(ctx, ids); err != nil {
+		return false, err
+	}
+	hasProgressed := len(ids) > 0 || e.progress.IsComparing
+	if e.progress.Cursor = page.Cursor; !page.HasMore && e.progress.IsComparing {
+		err = e.compareNextVideos(ctx)
+	} else if isCaughtUp = !page.HasMore; isCaughtUp {
+		e.progress.CaughtUpAt = startedAt.UTC()
+	}
+	if err == nil && (hasProgressed || time.Since(e.savedAt) >= idleCheckpointInterval || !e.Follow) {
+		err, e.savedAt = e.archive.writeJSON(ctx, e.getProgressName(), e.progress), time.Now()
+	}
+	if err == nil && isCaughtUp && time.Since(e.expiredAt) >= expiryInterval {
+		err, e.expiredAt = e.removeExpiredFiles(ctx), time.Now()
+	}
+	return isCaughtUp, err
+}
+
+// listChangedIDs puts the changes that copy no bytes first, so that no takedown waits for an upload of its page.
+func listChangedIDs(changes []api.Change) []string {
+	var settings, copies []string
+	for _, change := range changes {
+		if slices.Contains([]string{"delete", "availability", "public_files"}, change.Operation) {
+			settings = append(settings, change.ID)
+		} else {
+			copies = append(copies, change.ID)
+		}
+	}
+	return append(settings, copies...)
+}
+
+func (e *exporter) compareNextVideos(ctx context.Context) error {
+	var ids []string
+	for listed, err := range e.client.ListVideos(ctx, client.ListOptions{After: e.progress.ComparedID, Limit: videosPerWorker * e.Parallel * int(e.ShardCount)}) {
+		if err != nil {
+			return err
+		}
+		ids = append(ids, listed.ID)
+	}
+	if len(ids) == 0 {
+		err := e.findDeletedVideos(ctx)
+		e.progress.IsComparing = err != nil
+		return err
+	}
+	err := e.exportVideos(ctx, ids)
+	if err == nil {
+		e.progress.ComparedID = ids[len(ids)-1]
+	}
+	return err
+}
+
+// findDeletedVideos applies the deletes whose entries in the change log were missed.
+func (e *exporter) findDeletedVideos(ctx context.Context) error {
+	return e.report.processVideos(ctx, e.archive.listIDs(ctx), e.Parallel, func(ctx context.Context, id string) (outcome, error) {
+		if !e.isInShard(id) {
+			return "", nil
+		} else if _, err := e.client.GetVideo(ctx, id); client.HasStatus(err, http.StatusNotFound) && !command.WasDeleted(err) {
+			return outcomeOmitted, omission("the cluster has neither the video nor a record of its delete, so the export keeps it")
+		} else if err == nil {
+			return "", nil
+		}
+		return e.exportVideo(ctx, id)
+	}, e.recordResult)
+}
+
+// exportVideos exports each ID of the shard once. It returns the errors that concern more than one video.
+func (e *exporter) exportVideos(ctx context.Context, ids []string) error {
+	isListed := map[string]bool{}
+	return e.report.processVideos(ctx, func(yield func(string, error) bool) {
+		for _, id := range ids {
+			if isNew := !isListed[id] && e.isInShard(id); isNew && !yield(id, nil) {
+				return
+			}
+			isListed[id] = true
+		}
+	}, e.Parallel, e.exportVideo, e.recordResult)
+}
+
+func (e *exporter) recordResult(id string, failure error) error {
+	if failure == nil {
+		delete(e.progress.Failures, id)
+		return nil
+	} else if _, isKnown := e.progress.Failures[id]; !isKnown && len(e.progress.Failures) >= maxFailureCount {
+		return fmt.Errorf("%d videos have failed, the last with: %w", maxFailureCount, failure)
+	} else if e.progress.Failures == nil {
+		e.progress.Failures = map[string]string{}
+	}
+	e.progress.Failures[id] = failure.Error()
+	return nil
+}

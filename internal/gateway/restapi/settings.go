@@ -1,0 +1,15 @@
+package restapi
+
+import (
+	"net/http"
+
+	"github.com/sovira/vodstore/internal/gateway/httpio"
+)
+
+func (s *Server) getSettings(writer http.ResponseWriter, request *http.Request, id string) error {
+	settings, err := s.Videos.GetSettings(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, settings)
+}
