@@ -30,6 +30,8 @@ type Sequence struct {
 	IsTentative bool
 	// Switches is set for a rung of a ladder.
 	Switches selection.SwitchForecast `cbor:",omitzero"`
+	// MaxLength, unless 0, is the most objects that a new window has, because the player is being moved to another rung.
+	MaxLength int `cbor:",omitzero"`
 }
 
 // knownWindow is a window that nodes hold for a reader.
@@ -153,7 +155,7 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 		return 1
 	}
 	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative, Jitter: 2*o.selector.Random.Float64() - 1}
-	run.IsReplica, run.Switches = isReplica(selected), o.sequence.Switches
+	run.IsReplica, run.Switches, run.MaxLength = isReplica(selected), o.sequence.Switches, o.sequence.MaxLength
 	return selection.PlanWindow(selected, run)
 }
 

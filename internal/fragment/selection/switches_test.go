@@ -59,3 +59,12 @@ func TestErraticPlayersLeaveWindowsOfSeveralBlocks(t *testing.T) {
 	forecasts := playStreams(&SwitchModel{}, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1)
 	require.Greater(t, planLength(forecasts[15], 100, math.Inf(1)), 2)
 }
+
+func TestMaxLengthShortensNoWindowThatIsHeld(t *testing.T) {
+	run := Run{Offsets: []int64{0, 100, 200, 300, 400, 500, 600}, MaxLength: 2}
+	report := newDiskReport(OnDisk, 0)
+	report.SizeFactor, report.HeldBlocks = math.Inf(1), 5
+	require.Equal(t, 2, PlanWindow([]Candidate{{Report: report}}, run))
+	report.Location = InMemory
+	require.Equal(t, 5, PlanWindow([]Candidate{{Report: report}}, run))
+}

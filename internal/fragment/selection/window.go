@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -135,6 +136,8 @@ type Run struct {
 	IsTentative bool
 	// Switches tells more exactly when it does, unless it is zero.
 	Switches SwitchForecast
+	// MaxLength, unless 0, limits a window that is not held yet.
+	MaxLength int
 	// Jitter is a random value from -1 to 1.
 	Jitter float64
 }
@@ -162,7 +165,7 @@ func PlanWindow(selected []Candidate, run Run) int {
 	if 2*residentCount >= len(selected) {
 		return run.limitLength(summary.HeldBlocks)
 	}
-	return ComputeWindowLength(summary, run)
+	return min(ComputeWindowLength(summary, run), cmp.Or(run.MaxLength, MaxWindowBlocks))
 }
 
 // summarizeReports returns the mean disk model and limits of the selected servers that have reported, and
