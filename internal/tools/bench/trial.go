@@ -86,7 +86,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	config := localcluster.Config{
 		Executable: options.Executable, Directory: directory, BasePort: options.BasePort, AllowInjection: true,
 		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy,
-		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes),
+		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes), ZoneCount: s.Cluster.Zones,
 	}
 	if s.HasPhysicalDisks() || options.StorageCacheBytes != nil || storageBytes > 0 {
 		config.StorageCacheBytes = &storageBytes
