@@ -55,21 +55,6 @@ With this much CPU time neither collapses. The new poller delays segments at the
 
 Two earlier runs are not comparable. The old binary was stopped after 150 s without being ready. The new one, at a machine load of over 700, was ready after 156 s, failed 45 and 25 segments in the first two phases, and none in the next three.
 
-## What remains
-
-- **The first poll still needs cold handshakes.** It delayed 4 to 6% of the outage's segments on 9 cores. On 6 busy cores it came when the load began, and segments failed in both runs.
-  The old binary had opened those connections during its start, and they had not been idle for the minute that closes them. That is the likely cause of the difference, and was not isolated.
-- A busy gateway has videos in nearly every range, so its calls still grow with gateways × nodes: by calculation 90,000 a second at 1,800 nodes and 100 gateways.
-- A video that nobody has requested on a gateway for a minute waits for its range's first poll, for at most 1 s, and then gets 503.
-
-## Not built
-
-| Option | Why not yet |
-| --- | --- |
-| Asking on the read connections | It removes the handshakes, and is the next step. It changes the fragment protocol, and needs this path for nodes of v0.7.0. |
-| Gateways share their answers | It is the only option that removes the product, but a partition between gateways needs its own argument. |
-| Calling only 36 to 40 nodes of a range | Ranges overlap, so a busy gateway saves under a third, and each dead node costs a timeout. |
-
 ## At 1,800 nodes
 
 `TMPDIR=/dev/shm go run ./test/scale --executable BINARY --phase 15s` at `c8a83bd2`, once, on 26 cores: 1,800 storage nodes, 100 gateways, 16 shards and 400 viewers. All were ready after 68 s. v0.7.0 was not run.
@@ -83,3 +68,25 @@ Two earlier runs are not comparable. The old binary was stopped after 150 s with
 
 No segment failed in any phase, including restarts of both controllers and of 90 storage nodes. With all members paused for 15 s, 87 of 1,085 segments took over 2 s, and 63 starts failed.
 With 4 viewers for each gateway, few ranges were polled, so this run does not show a busy gateway's calls. Each gateway still holds a connection to every node.
+
+## On the read connections
+
+The first poll still needed a handshake with each node, which delayed 4 to 8% of the outage's segments. `ListRemovals` is now a query on the read connection; only a node of v0.7.0 still gets a control call.
+The same command with 450 nodes and 25 gateways, on 8 cores of their own. The new binary also has the [starts without a majority](starts-without-majority.md) and the [readiness probes](readiness.md).
+
+| While all members are paused for 15 s | `8bb3390c` | Read connections |
+| --- | --- | --- |
+| Segments over 2 s | 216 of 1,033 | 0 of 1,265 |
+| Descriptors of a gateway; before the pause | 931; 578 | 597; 581 |
+| Cores of a gateway; of a storage node | 0.074; 0.0078 | 0.057; 0.0038 |
+| Starts that succeeded; failed | 0; 37 after 10 s each | 27; 237 promptly, and retried |
+| Starts in the next 15 s that failed; took over 2 s | 9; 79 | 36; 0 |
+
+No member answers in this run, and a gateway has read few of the 200 videos, so most starts are cold and fail.
+
+A busy gateway's calls still grow with gateways × nodes, during an outage only: one for each node every 2 s. That is 900 a second for a gateway at 1,800 nodes, beside about 7,000 fragment reads on the same connections, and 50 for a node.
+
+| Not built | Why |
+| --- | --- |
+| One gateway polls, and the others copy its table of answers | It alone removes the product. But direct polls must remain for a gateway that is cut off from it, so it adds a second path to save a ninth of the messages in an outage. |
+| Calling only 36 to 40 nodes of a range | Ranges overlap, so a busy gateway saves under a third, and each dead node costs a timeout. |

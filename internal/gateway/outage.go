@@ -83,14 +83,16 @@ func (g *gateway) readStaleRegistry(ctx context.Context) (isLoaded bool) {
 	ctx, cancel := context.WithTimeout(ctx, staleRegistryTimeout)
 	defer cancel()
 	ctx, view := kv.WithStaleReads(ctx)
-	control, err := g.catalog.Shards[0].ReadKeys(ctx, schema.ReconcileKey, schema.ShardCountKey)
-	if isComplete := err == nil && control[schema.ReconcileKey] == nil && control[schema.ShardCountKey] != nil; !isComplete {
+	control, err := g.catalog.Shards[0].ReadKeys(ctx, schema.ReconcileKey, schema.ShardCountKey, schema.FenceKey)
+	var fence cluster.Fence
+	if isComplete := err == nil && control[schema.ReconcileKey] == nil && control[schema.ShardCountKey] != nil; !isComplete || control.DecodeValue(schema.FenceKey, &fence) != nil {
 		return false
 	}
 	return g.nodeWatcher.LoadFirst(ctx, func(nodes []cluster.Node) bool {
 		hasStorage := slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleStorage })
 		if hasStorage {
 			g.versions.Takedowns.SetRegistryTime(view.GetPosition().CurrentAt)
+			g.fence.InitializeStale(fence)   // The leader keeps planning through an outage.
 			g.wasCatalogComplete.Store(true) // Each read of a video checks its own shard.
 		}
 		return hasStorage

@@ -59,7 +59,11 @@ func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 		isEarly := !g.wasCatalogComplete.Load() && (playback.IsAuthorization(path) || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos"))
 		if isEarly || strings.HasPrefix(path, tus.BasePath) {
 			ctx, cancel := context.WithTimeout(request.Context(), adminapi.RebuildCheckTimeout)
-			err := g.checkCatalog(ctx)
+			err := g.registry.WaitUntilLoaded(ctx)
+			// A gateway that has meanwhile started from one member's registry could not check the catalog.
+			if err == nil && (!isEarly || !g.wasCatalogComplete.Load()) {
+				err = g.checkCatalog(ctx)
+			}
 			cancel()
 			isRebuilding := errors.Is(err, registry.ErrRebuilding)
 			isTakedown := request.Method == http.MethodDelete || request.Method == http.MethodPost && strings.HasSuffix(path, "/hidden-files")

@@ -51,6 +51,10 @@ func TestStartsContinueWithoutAMetadataMajority(t *testing.T) {
 	require.NoError(t, h.Restart("gateway-1"))
 	restarted.waitForStatus(t, "/readyz", http.StatusOK)
 
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		restarted.readSegments(t, runningPaths)
+		require.Positive(t, restarted.readCounter(t, "demand_entries_total"), "the gateway answers the controller's polls")
+	}, waitTimeout, pollInterval)
 	for _, gateway := range []harness{h, restarted} {
 		gateway.requirePlayback(t, cold, content)
 		gateway.requirePlayback(t, replaced, content)

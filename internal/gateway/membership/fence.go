@@ -24,6 +24,15 @@ func (f *Fence) Initialize(fence cluster.Fence) {
 	f.newest, f.isInitialized = fence, true
 }
 
+// InitializeStale is Initialize for a fence from a single member, unless that has been called.
+func (f *Fence) InitializeStale(fence cluster.Fence) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isInitialized {
+		f.newest, f.isInitialized = fence, true
+	}
+}
+
 // RunIfCurrent calls apply unless fence may be a deposed controller's. Calls of apply are never concurrent.
 func (f *Fence) RunIfCurrent(fence cluster.Fence, apply func()) error {
 	f.mutex.Lock()
