@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"time"
+
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/audit"
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -10,7 +12,8 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// assessHealth returns the conditions that the leader knows of. Gateways add the metadata members'.
+// assessHealth returns the conditions that the leader knows of, and sets the limiting resource of status.Playback.
+// Gateways add the metadata members' conditions.
 func (l *leader) assessHealth(status *api.Status, view *health.View, report *audit.Report) api.Health {
 	var conditions control.ConditionList
 	durability := status.Durability
@@ -19,6 +22,7 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	unreadable.Videos = durability.UnreadableVideoIDs
 	conditions.Add(durability.UnreadableVideos, "video cannot be played", "videos cannot be played", unreadable)
 	conditions.Add(noRedundancyCount, "video stops playing with one more failure", "videos stop playing with one more failure", critical)
+	conditions = append(conditions, l.playback.explainShortage(&status.Playback, view, time.Now())...)
 	conditions.AddNodeStates(markFullDisks(l.describeNodes(view, report), view))
 	conditions = append(conditions, l.peers.listUploadConditions()...)
 	conditions.AddNodes(listBlockedDrains(view, report), "drain cannot finish", "drains cannot finish")

@@ -1,6 +1,9 @@
 package model
 
-import "github.com/sovira/vodstore/internal/format/video"
+import (
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+)
 
 // Plan is the planner's output. Its size is independent of the catalog's, and it is immutable.
 //
@@ -39,6 +42,24 @@ type AdmissionPlan struct {
 	RequestUtilization float64
 	// LastingHeadroom is Budget.Headroom without the limit on the starts whose first reads fit into the queues at once.
 	LastingHeadroom float64
+	// LimitingResource is what a start lacks that does not fit Budget. Empty means api.ResourceDisks.
+	LimitingResource api.Resource `cbor:",omitempty"`
+}
+
+// SaturatedUtilization is that from which a server may be the cause of late segments.
+const SaturatedUtilization = 0.9
+
+// ExplainLateness returns the cause of late segments on a gateway with spare CPU time, given that
+// busyCount of serverCount servers are saturated or down.
+func ExplainLateness(busyCount, serverCount int) api.Resource {
+	switch {
+	case 2*busyCount > serverCount:
+		return api.ResourceDisks
+	case busyCount > 0:
+		return api.ResourceServers
+	default:
+		return api.ResourceNetwork
+	}
 }
 
 // StartBudget is the load that new streams may add.

@@ -42,6 +42,9 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 		addLine("Utilization", "mean %s, maximum %s", command.FormatPercent(storage.MeanUtilization), command.FormatPercent(storage.MaxUtilization))
 		addLine("Viewers", "%d; %.1f segments/s, %.1f starts/s, %.1f refusals/s", playback.Viewers, playback.SegmentsPerSecond, playback.StartsPerSecond, playback.RefusalsPerSecond)
 		addLine("Playback", "startup p50 %s, p99 %s; stall ratio %.3f%%", command.FormatSeconds(playback.StartupP50Seconds), command.FormatSeconds(playback.StartupP99Seconds), 100*playback.StallRatio)
+		if playback.LimitingResource != "" {
+			addLine("Limited by", "%s", strings.Join(append([]string{string(playback.LimitingResource)}, playback.LimitingNodes...), " "))
+		}
 		addLine("Shedding", "%s", status.Shedding)
 		addLine("Durability", "%s", formatDurability(durability))
 		for _, missingCount := range slices.Sorted(maps.Keys(durability.ByMissingFragments)) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/optimizer"
@@ -16,6 +17,9 @@ const (
 	// maxBacklog is in seconds. In seek order a read waits up to three times the backlog, and players
 	// abandon it after 10 s.
 	maxBacklog = 2.5
+	// Paused viewers who resume are a rise of the load that the reserve exists for, so this share of it
+	// counts as theirs. The rest covers the windows that they read again.
+	lentReserveShare = 0.75
 )
 
 // planAdmission sets the load that new streams may add, such that the admitted streams fit both now
@@ -54,7 +58,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		backlogPenalty := max(0, p.fleet.lastingBacklogs[node]/min(0.4*p.totals.windowSeconds, maxBacklog)-1) / 2
 		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-backlogPenalty)
 	})
-	var pausedUsage float64
+	var pausedUsage, lendableLoad float64
 	if p.policy.Admission {
 		paused := balance.ExcludeServers(listPausedServers(balance), countBalancePasses(balance.Flows))
 		// Read replicas are spread by capacity, and the reads of those that pause fall back to fragments.
@@ -64,6 +68,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		pausedUsage = applyLimits(paused, func(node int) float64 {
 			return (1 - p.computeReserve()) * (sustainedLimit + excesses[node]) / growth
 		})
+		lendableLoad = lentReserveShare * min(p.config.AdmissionReserve, p.computeReserve()) * sustainedLimit / growth * sum(paused.Capacities) / video.DataFragments
 	}
 	p.statistics.AdmissionUsage = max(usage, pausedUsage)
 	burstHeadroom := p.setServerHeadrooms(headrooms)
@@ -73,7 +78,8 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	}
 	// The reserve for paused viewers does not grow with the requests, so it is no part of their cost.
 	playingReserve := unplacedLoad + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
-	reserve, presentLoad := playingReserve+p.pausedViewers.sumLoad(), max(p.totals.presentLoad, viewerRate)
+	pausedReserve := max(0, p.pausedViewers.sumLoad()-lendableLoad)
+	reserve, presentLoad := playingReserve+pausedReserve, max(p.totals.presentLoad, viewerRate)
 	playingUsage, reserveFactor := p.statistics.AdmissionUsage*(1+playingReserve/presentLoad), 1+reserve/presentLoad
 	p.statistics.AdmissionUsage *= reserveFactor
 	lastingHeadroom := max(0, clusterHeadroom-reserve)
@@ -83,6 +89,12 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
 		RequestUtilization: min(playingUsage, 1) / p.totals.requestRate,
 		LastingHeadroom:    lastingHeadroom,
+	}
+	switch {
+	case pausedReserve > 0 && clusterHeadroom-playingReserve > 2*lastingHeadroom:
+		p.plan.Admission.LimitingResource = api.ResourcePausedViewers
+	case burstHeadroom < lastingHeadroom || usage > pausedUsage && p.isCongested():
+		p.plan.Admission.LimitingResource = api.ResourceDiskQueues
 	}
 }
 

@@ -2,10 +2,12 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
@@ -88,7 +90,9 @@ func (c *Controller) SetPlan(plan *model.Plan) {
 // Hold is a start that does not fit under the present plan. The caller should wait until NextPlan is
 // closed, for at most MaxHold, and then call AdmitHeld.
 type Hold struct {
-	NextPlan  <-chan struct{}
+	NextPlan <-chan struct{}
+	// Resource is what the start lacked at the latest decision.
+	Resource  api.Resource
 	placement *video.Placement
 	// draw is kept, because a second draw would admit more than the plan's fraction of the starts.
 	draw float64
@@ -100,8 +104,9 @@ func (c *Controller) Admit(placement *video.Placement) *Hold {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.offeredSincePlan += demand.EstimateViewerRate(placement) * c.plan.getClusterBudget(placement).Cost
-	if draw := c.config.DrawUniform(); !c.decide(placement, draw) {
-		return &Hold{c.nextPlan, placement, draw}
+	draw := c.config.DrawUniform()
+	if lacking := c.decide(placement, draw); lacking != "" {
+		return &Hold{c.nextPlan, lacking, placement, draw}
 	}
 	return nil
 }
@@ -110,26 +115,47 @@ func (c *Controller) Admit(placement *video.Placement) *Hold {
 func (c *Controller) AdmitHeld(hold *Hold) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.decide(hold.placement, hold.draw)
+	hold.Resource = c.decide(hold.placement, hold.draw)
+	return hold.Resource == ""
 }
 
-func (c *Controller) decide(placement *video.Placement, draw float64) bool {
-	if c.config.Enabled && (c.config.Tracker.IsStalling(placement) || !c.reserve(placement, draw)) {
-		return false
+// decide admits a start, or returns the resource that it lacks.
+func (c *Controller) decide(placement *video.Placement, draw float64) (lacking api.Resource) {
+	if c.config.Enabled {
+		if c.config.Tracker.IsStalling(placement) {
+			return c.explainLateness(placement)
+		}
+		if lacking = c.reserve(placement, draw); lacking != "" {
+			return lacking
+		}
 	}
 	c.config.Tracker.RecordStart(placement)
-	return true
+	return ""
 }
 
-// reserve debits a start if the cluster and the video have the headroom for it.
-func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
+// explainLateness returns the likely cause of late segments.
+func (c *Controller) explainLateness(placement *video.Placement) api.Resource {
+	if c.gatewayLimit.isSaturated() {
+		return api.ResourceGatewayCPU
+	}
+	busyCount := 0
+	for _, home := range placement.Homes {
+		if state := c.config.GetServerState(home.Node); state.Suspected || state.Utilization > model.SaturatedUtilization {
+			busyCount++
+		}
+	}
+	return model.ExplainLateness(busyCount, video.TotalFragments)
+}
+
+// reserve debits a start if the gateway, the cluster and the video have the headroom for it.
+func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking api.Resource) {
 	now, rate := c.config.Now(), demand.EstimateViewerRate(placement)
 	if now.Sub(c.reported.start) > reportLag {
 		c.reported.startInterval(now, reportLag)
 	}
 	rates := c.config.Tracker.GetRequestRates()
 	if rates.Committed+rate > c.gatewayLimit.computeMaxRate(now) {
-		return false
+		return api.ResourceGatewayCPU
 	}
 	var states homeStates
 	lastingUtilization := c.plan.Admission.RequestUtilization * min(rates.Playing, maxExtrapolationFactor*c.ratesAtPlan.Committed) / c.getShare()
@@ -141,19 +167,25 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	fitsVideo := func(debits *unreportedLoad, budget model.StartBudget) bool {
 		return c.isWithinShare(budget, budget.Cost*debits.getRate(placement.Version), rate, draw)
 	}
-	switch age := now.Sub(c.planned.start); {
+	age := now.Sub(c.planned.start)
+	fitsPlan := age < planLifetime && c.fitsCluster(clusterBudget, rates, age, rate, draw)
+	switch {
 	case states.countSuspected() > video.ParityFragments:
 		// Suspicion is not overload: the reads will try every server.
-	case age < planLifetime && c.fitsCluster(clusterBudget, rates, age, rate, draw) && fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
+	case fitsPlan && fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
 	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):
 	case age >= staleAge && c.isWithinShare(c.plan.estimateClusterBudget(placement, &states), c.reported.getLoad(), rate, draw) &&
 		fitsVideo(&c.reported, c.plan.estimateVideoBudget(placement, &states)):
+	case fitsPlan:
+		return api.ResourceServers
+	case age < planLifetime:
+		return cmp.Or(c.plan.Admission.LimitingResource, api.ResourceDisks)
 	default:
-		return false
+		return api.ResourceDisks
 	}
 	c.planned.add(placement.Version, rate, clusterBudget.Cost)
 	c.reported.add(placement.Version, rate, clusterBudget.Cost)
-	return true
+	return ""
 }
 
 // fitsCluster is isWithinShare for the plan's cluster budget. Once the next plan is overdue, as in a failover:

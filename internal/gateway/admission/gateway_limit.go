@@ -37,7 +37,7 @@ func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, de
 		l.backlogShare += 1.0 / sampleWindow
 	}
 	l.throughput = max(l.throughput, deliveredRate)
-	if hasBacklog && l.backlogShare > saturatedShare {
+	if hasBacklog && l.isSaturated() {
 		if now.Sub(l.saturatedAt) > maxRelaxationTime {
 			l.saturatedFor = 0
 		}
@@ -45,12 +45,21 @@ func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, de
 	}
 }
 
+func (l *gatewayLimit) isSaturated() bool { return l.backlogShare > saturatedShare }
+
 // computeMaxRate returns the objects per second that may be committed. It rises slowly at first, so that a
 // lasting limit is found again with a small excess, and then fast, so that a passing one is soon forgotten.
 // It is +Inf for a gateway that has never been saturated.
 func (l *gatewayLimit) computeMaxRate(now time.Time) float64 {
 	age := now.Sub(l.saturatedAt).Seconds() / min(relaxationFactor*l.saturatedFor, maxRelaxationTime).Seconds()
 	return max(throughputShare*l.throughput, 1) * math.Exp2(age*age)
+}
+
+// IsSaturated reports whether work has been waiting for the gateway's processors or memory for seconds.
+func (c *Controller) IsSaturated() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.gatewayLimit.isSaturated()
 }
 
 // RecordBacklog notes how many tasks wait for the gateway's processors or memory, and how long network events do.

@@ -78,7 +78,7 @@ declare namespace Api {
     storage: StorageStatus;
     playback: {
       viewers: number; starts_per_second: number; refusals_per_second: number; segments_per_second: number;
-      startup_p50_seconds: number; startup_p99_seconds: number; stall_ratio: number;
+      startup_p50_seconds: number; startup_p99_seconds: number; stall_ratio: number; limiting_resource?: string;
     };
     durability: Durability; replicas?: { count: number; bytes: number; budget_bytes: number };
     repairs: Progress; moves: Progress;

@@ -18,7 +18,7 @@ import (
 func (s *Server) admitStart(ctx context.Context, header http.Header, placement *video.Placement) error {
 	if s.lacksDescriptors.Load() {
 		header.Set("Connection", "close")
-		s.recordRefusal(header)
+		s.recordRefusal(header, api.ResourceDescriptors)
 		return api.NewProblem(http.StatusServiceUnavailable, "this gateway has no capacity for another stream: it uses over %.0f%% of its limit on open files", 100*maxDescriptorShare)
 	}
 	hold := s.admission.Admit(placement)
@@ -34,12 +34,13 @@ func (s *Server) admitStart(ctx context.Context, header http.Header, placement *
 	if s.admission.AdmitHeld(hold) {
 		return nil
 	}
-	s.recordRefusal(header)
-	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream", placement.ID)
+	s.recordRefusal(header, hold.Resource)
+	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream: %s", placement.ID, hold.Resource.Describe())
 }
 
-func (s *Server) recordRefusal(header http.Header) {
+func (s *Server) recordRefusal(header http.Header, lacking api.Resource) {
 	s.metrics.refusals.Inc()
+	s.recordShortage(lacking)
 	// A random delay keeps refused viewers from returning together.
 	header.Set("Retry-After", strconv.Itoa(2+rand.IntN(4)))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -17,6 +18,7 @@ const maxReportedStartups = 256
 type reportBuilder struct {
 	mutex          sync.Mutex
 	startupSeconds []float32
+	shortages      map[api.Resource]int
 	// reported holds the value of each counter at the previous poll.
 	reported map[prometheus.Counter]float64
 }
@@ -27,12 +29,24 @@ func (s *Server) FillReport(report *control.GatewayReport) {
 	report.Demand, counters.Viewers = s.demand.TakeReport(), s.countViewers()
 	report.Demand.Shedding = s.shedder.TakeReport()
 	report.Demand.CacheBytes = s.Cache.GetCapacity()
+	counters.IsSaturated = s.admission.IsSaturated()
 	s.report.mutex.Lock()
 	defer s.report.mutex.Unlock()
 	counters.Starts, counters.Refusals = int(takeIncrease(s.metrics.starts)), int(takeIncrease(s.metrics.refusals))
 	counters.Segments = int(takeIncrease(s.metrics.segments))
 	counters.LateSeconds, counters.MediaSeconds = takeIncrease(s.metrics.lateSeconds), takeIncrease(s.metrics.mediaSeconds)
 	counters.StartupSeconds, s.report.startupSeconds = s.report.startupSeconds, nil
+	counters.Shortages, s.report.shortages = s.report.shortages, nil
+}
+
+// recordShortage counts a start that has failed for the lack of a resource.
+func (s *Server) recordShortage(lacking api.Resource) {
+	s.report.mutex.Lock()
+	defer s.report.mutex.Unlock()
+	if s.report.shortages == nil {
+		s.report.shortages = map[api.Resource]int{}
+	}
+	s.report.shortages[lacking]++
 }
 
 func (s *Server) countViewers() int {

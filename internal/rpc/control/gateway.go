@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -70,4 +71,8 @@ type PlaybackCounters struct {
 	// LateSeconds is the total time by which segments missed the end of the viewer's buffer, and
 	// MediaSeconds the total duration delivered; their sum estimates the watch time.
 	LateSeconds, MediaSeconds float64
+	// Shortages counts the failed starts by the resource that they lacked.
+	Shortages map[api.Resource]int `cbor:",omitempty"`
+	// IsSaturated means that work waits for the gateway's processors or memory.
+	IsSaturated bool `cbor:",omitempty"`
 }

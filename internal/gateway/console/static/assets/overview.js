@@ -91,12 +91,18 @@ function createNodeStatistic({ node_count: nodeCount, up_count: upCount, unknown
   return createStatistic("Storage nodes up", `${formatNumber(upCount)} / ${formatNumber(nodeCount)}`, notes.join(", ") || "none down", upCount < nodeCount ? "warning" : "good");
 }
 
+/** @param {Api.Status["playback"]} [playback] */
+function createViewerStatistic(playback) {
+  if (!playback) return createUnknownStatistic("Viewers");
+  const viewerCount = formatNumber(playback.viewers), resource = playback.limiting_resource?.replace("_", " ").replace("cpu", "CPU");
+  return resource ? createStatistic("Viewers", viewerCount, `limited by ${resource}`, "warning") : createStatistic("Viewers", viewerCount, `${formatNumber(playback.segments_per_second)} segments/s`);
+}
+
 /** @param {Sample} sample */
 function createStatistics({ playback, storage, durability, repairs, moves, replicas }) {
   const freeSpace = `${formatOptional(storage.free_bytes, formatBytes)} free`;
   return create("div", "statistics",
-    playback ? createStatistic("Viewers", formatNumber(playback.viewers), `${formatNumber(playback.segments_per_second)} segments/s`) : createUnknownStatistic("Viewers"),
-    createNodeStatistic(storage), createDurabilityStatistic(durability),
+    createViewerStatistic(playback), createNodeStatistic(storage), createDurabilityStatistic(durability),
     storage.used_bytes === undefined ? createUnknownStatistic("Stored", freeSpace) : createStatistic("Stored", formatBytes(storage.used_bytes), freeSpace),
     replicas ? createStatistic("Read replicas", formatBytes(replicas.bytes), `${formatCount(replicas.count, "file")}, ${formatBytes(replicas.budget_bytes)} budget`) : createUnknownStatistic("Read replicas"),
     createProgressStatistic("Repairs", repairs), createProgressStatistic("Moves", moves));
