@@ -55,7 +55,7 @@ func listArchiveFiles(source *io.SectionReader) ([]sourceFile, error) {
 	isUsed := map[string]bool{remainderName: true}
 	for reader := tar.NewReader(source); ; {
 		header, err := reader.Next()
-		if err == io.EOF { //nolint:errorlint // Next documents this value.
+		if err == io.EOF {
 			return files, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("read the source's archive: %w", err)
