@@ -256,7 +256,7 @@ func (c *fakeCluster) electLeader() *leader {
 	leadership, err := c.catalog.Campaign(c.t.Context(), cluster.Node{Name: "controller-0"})
 	require.NoError(c.t, err)
 	client, logger := control.NewHTTPClient(c.credentials.NewTLSConfig()), slog.New(slog.NewTextHandler(c.t.Output(), nil))
-	return newLeader("controller-0", c.settings, leadership, markers.NewWriter(client, nil), client, logger, c.metrics)
+	return newLeader("controller-0", c.settings, leadership, planner.New(c.settings.getPlannerConfig(), c.settings.Policy), markers.NewWriter(client, nil), client, logger, c.metrics)
 }
 
 // newIdleLeader returns a leader that knows the nodes and runs no loop.

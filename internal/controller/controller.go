@@ -2,7 +2,7 @@
 // moves, repair, drain, rebalancing, audits and garbage collection. It moves no bytes itself.
 //
 // Packages health, audit, repair, mover and gc do the maintenance, and this one connects them with
-// the planner and the gateways. Nothing in memory has to survive a failover. See docs/architecture.md.
+// the planner and the gateways. Nothing in memory has to survive a failover, but a standby shadows the planner. See docs/architecture.md.
 package controller
 
 import (
@@ -77,6 +77,9 @@ type Process struct {
 	markers  *markers.Writer
 	metrics  *metrics
 	term     atomic.Pointer[leader] // nil on a standby
+	shadow   *shadowPlanner
+	// standbyContext is set while the process campaigns.
+	standbyContext atomic.Pointer[context.Context]
 }
 
 // Run serves as a standby or as the leader until ctx ends.
@@ -127,6 +130,8 @@ func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
 	handleOnLeader(p, control.VerifyVideo, (*leader).serveVerification)
 	handleOnLeader(p, control.RequestAudit, (*leader).serveAuditRequest)
 	handleOnLeader(p, control.LoadViewCounts, (*leader).serveViewCounts)
+	p.shadow = &shadowPlanner{settings: settings, catalog: store, logger: base.Logger}
+	repeatStep.Handle(p.Mux, p.serveStep)
 	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
 	return p
 }
@@ -159,16 +164,19 @@ func (p *Process) RunTerms(ctx context.Context) error {
 	p.Ready.Store(true)
 	go p.catalog.KeepRegistration(ctx, self, fence, p.Logger)
 	go p.clock.Run(ctx)
+	defer p.shadow.loads.Wait()
 	if !p.clock.WaitUntilSynchronized(ctx) {
 		return ctx.Err()
 	}
 	for {
-		leadership, err := p.catalog.Campaign(ctx, self)
+		p.standbyContext.Store(&ctx)
+		leadership, err := p.catalog.CampaignWithProbe(ctx, self, p.isStopped)
+		p.standbyContext.Store(nil)
 		if err != nil {
 			return err
 		}
 		p.Logger.Info("elected", "incarnation", leadership.Fence.Incarnation, "epoch", leadership.Fence.Epoch)
-		term := newLeader(p.Name, p.settings, leadership, p.markers, p.Client, p.Logger, p.metrics)
+		term := newLeader(p.Name, p.settings, leadership, p.shadow.takePlanner(leadership.Fence), p.markers, p.Client, p.Logger, p.metrics)
 		term.clocks.members = p.ListMembers()
 		err = term.run(ctx, func() { p.term.Store(term) })
 		p.term.Store(nil)

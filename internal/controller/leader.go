@@ -55,7 +55,7 @@ type leader struct {
 	undecodableKeys *undecodableKeys
 }
 
-func newLeader(name string, settings Settings, leadership *catalog.Leadership, markerWriter *markers.Writer, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
+func newLeader(name string, settings Settings, leadership *catalog.Leadership, warmPlanner *planner.Planner, markerWriter *markers.Writer, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
 	l := &leader{name: name, settings: settings, catalog: leadership, markers: markerWriter, logger: logger, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
 	observer := placementObserver{l, metrics}
 	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
@@ -68,7 +68,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, m
 		Catalog: leadership, Fleet: l.fleet, Verifier: l.verifier, Observer: observer, Logger: logger, MoveGrace: settings.MoveGrace,
 	})
 	l.planning = &planningLoop{
-		planner: planner.New(settings.getPlannerConfig(), settings.Policy), premieres: newPremiereLoader(leadership, logger),
+		planner: warmPlanner, premieres: newPremiereLoader(leadership, logger),
 		fleet: l.fleet, peers: l.peers, mover: l.mover, placements: &placementLoader{loadBatch: l.mover.LoadPlacements}, planSeconds: metrics.planSeconds,
 	}
 	l.repairer = repair.New(repair.Config{
@@ -129,6 +129,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 		for _, added := range l.peers.setNodes(ctx, nodes, l.name) {
 			if added.Role == cluster.RoleController {
 				group.Go(func() { l.peers.pollStandby(added, l.fleet, resign) })
+				group.Go(func() { l.peers.sendSteps(added) })
 			} else {
 				group.Go(func() { l.peers.pollGateway(added, l.applyGatewayReport) })
 			}
@@ -179,5 +180,6 @@ func (o placementObserver) ForgetVersion(version video.Version) {
 
 func (o placementObserver) PublishChange(placement *video.Placement, isUrgent bool) {
 	o.leader.peers.publishChange(placement, isUrgent)
+	o.leader.peers.recordChangedVersion(placement.Reference())
 	o.leader.replicas.ReportChange(placement)
 }

@@ -29,6 +29,9 @@ type peer struct {
 	// unreachableNodes are the storage nodes that the next poll asks about.
 	unreachableNodes []video.NodeID
 
+	// steps are those that a standby has yet to receive.
+	steps chan *planningStep
+
 	// These are from the last report.
 	hasSecretsError atomic.Bool
 	uploadRefusal   atomic.Pointer[control.UploadRefusal]
@@ -42,6 +45,8 @@ type peerSet struct {
 
 	mutex  sync.Mutex
 	byName map[string]*peer
+	// changedVersions are those of the next planningStep.
+	changedVersions []video.Reference
 }
 
 // setNodes applies the registry and returns the peers that need a poller.
@@ -61,7 +66,7 @@ func (s *peerSet) setNodes(ctx context.Context, nodes []cluster.Node, leaderName
 			if registration.Name == leaderName {
 				entry.Level = health.Up
 			} else {
-				added = append(added, entry)
+				entry.steps, added = make(chan *planningStep, maxQueuedStepCount), append(added, entry)
 			}
 		}
 		entry.Node = registration

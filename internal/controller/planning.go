@@ -107,6 +107,7 @@ func (p *planningLoop) run(ctx context.Context) {
 		wait.Sleep(ctx, reportWait)
 		view := p.fleet.GetView()
 		input := p.takeInput(view)
+		p.peers.publishStep(input)
 		output := p.planner.Step(input)
 		p.planSeconds.Observe(time.Since(input.Now).Seconds())
 		// A plan in which most nodes are down would make the gateways refuse every start. Without

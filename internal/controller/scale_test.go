@@ -27,12 +27,13 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
-var catalogSize = flag.Int("catalog-size", 300_000, "videos in the catalog of BenchmarkControlPlane; at least 300,000")
-
-const (
-	scaleNodeCount    = 1800
-	scaleGatewayCount = 70
-	scaleActiveCount  = 300_000
+// The size of BenchmarkControlPlane.
+var (
+	scaleNodeCount    = flag.Int("nodes", 1800, "simulated storage nodes")
+	scaleGatewayCount = flag.Int("gateways", 70, "simulated gateways")
+	scaleActiveCount  = flag.Int("active-videos", 300_000, "videos that have a viewer")
+	failoverSignal    = flag.Int("failover-signal", int(syscall.SIGSTOP), "signal that ends the leader")
+	catalogSize       = flag.Int("catalog-size", 0, "videos in the catalog; at least -active-videos")
 )
 
 // fakeGateway reports one viewer for each of its videos, and its hotVideos. It records when plans with admission budgets arrive.
@@ -106,19 +107,19 @@ func (c *fakeCluster) loadCatalog(videoCount int) []video.Reference {
 // controlPlane is two controller processes with simulated storage nodes and gateways.
 type controlPlane struct {
 	*fakeCluster
-	b          *testing.B
-	references []video.Reference
-	gateways   []*fakeGateway
-	client     *http.Client
-	firstPort  int
-	leader     procfs.Proc
+	b               *testing.B
+	references      []video.Reference
+	gateways        []*fakeGateway
+	client          *http.Client
+	firstPort       int
+	leader, standby procfs.Proc
 }
 
 // startControlPlane returns when controller 0 leads, has audited all nodes and knows the active placements.
 func startControlPlane(b *testing.B) *controlPlane {
-	c := &controlPlane{fakeCluster: startFakeCluster(b, scaleNodeCount, 4), b: b, firstPort: testcluster.ReservePorts(b)}
-	c.references, c.client = c.loadCatalog(*catalogSize), control.NewHTTPClient(c.credentials.NewTLSConfig())
-	for videos := range slices.Chunk(c.references[:scaleActiveCount], scaleActiveCount/scaleGatewayCount+1) {
+	c := &controlPlane{fakeCluster: startFakeCluster(b, *scaleNodeCount, 4), b: b, firstPort: testcluster.ReservePorts(b)}
+	c.references, c.client = c.loadCatalog(max(*catalogSize, *scaleActiveCount)), control.NewHTTPClient(c.credentials.NewTLSConfig())
+	for videos := range slices.Chunk(c.references[:*scaleActiveCount], *scaleActiveCount/(*scaleGatewayCount)+1) {
 		gateway, mux := &fakeGateway{id: rand.Uint64(), videos: videos}, http.NewServeMux()
 		control.PollGateway.Handle(mux, gateway.report)
 		control.NotifyGateway.Handle(mux, gateway.receive)
@@ -127,12 +128,12 @@ func startControlPlane(b *testing.B) *controlPlane {
 	}
 	c.leader = c.startController(0)
 	c.waitForStatus(0, areAllNodesUp)
-	c.startController(1)
+	c.standby = c.startController(1)
 	time.Sleep(30 * time.Second)
 	return c
 }
 
-func areAllNodesUp(status *api.Status) bool { return status.Storage.UpCount == scaleNodeCount }
+func areAllNodesUp(status *api.Status) bool { return status.Storage.UpCount == *scaleNodeCount }
 
 func (c *controlPlane) getAddress(index int) string {
 	return fmt.Sprint("127.0.0.1:", c.firstPort+index)
@@ -197,9 +198,12 @@ func BenchmarkControlPlane(b *testing.B) {
 	b.ReportMetric(float64(lostCount), "lost-copies")
 	c.setDown(false, 1)
 	c.reportPeakMemory()
+	standby, err := c.standby.Stat()
+	require.NoError(b, err)
+	b.ReportMetric(standby.CPUTime(), "standby-cpu-s")
 
 	takeLongestPlanGap(c.gateways)
-	require.NoError(b, syscall.Kill(c.leader.PID, syscall.SIGSTOP))
+	require.NoError(b, syscall.Kill(c.leader.PID, syscall.Signal(*failoverSignal)))
 	c.waitForStatus(1, areAllNodesUp)
 	time.Sleep(45 * time.Second)
 	b.ReportMetric(takeLongestPlanGap(c.gateways).Seconds(), "failover-plan-gap-s")

@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -17,6 +20,8 @@ const (
 	probeCount = 8
 	// isolatedPollCount is how many consecutive probes must show that a standby reaches more nodes.
 	isolatedPollCount = 3
+	// stoppedProbeTimeout adds at most 0.6 s to the takeover from a leader that is silent.
+	stoppedProbeTimeout = 50 * time.Millisecond
 )
 
 // errIsolated ends the term of a leader that reaches fewer storage nodes than a standby does.
@@ -80,4 +85,12 @@ func (p *Process) serveProbe(ctx context.Context, request *control.ProbeRequest)
 	}
 	group.Wait()
 	return &control.ProbeResult{ReachableCount: int(reachableCount.Load())}, nil
+}
+
+// isStopped reports whether the machine of leader refuses connections to its address.
+func (p *Process) isStopped(ctx context.Context, leader cluster.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, stoppedProbeTimeout)
+	defer cancel()
+	_, err := control.ProbeNodes.Call(ctx, p.Client, leader.Address, &control.ProbeRequest{})
+	return errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
@@ -35,7 +36,7 @@ func (m *Mover) LoadVersion(ctx context.Context, reference video.Reference) (*vi
 
 // LoadPlacements gives placements to the observer, reading all shards concurrently.
 func (m *Mover) LoadPlacements(ctx context.Context, references []video.Reference) {
-	err := m.VisitPlacements(ctx, references, func(index int, placement *video.Placement) {
+	err := VisitPlacements(ctx, m.config.Catalog.Catalog, references, func(index int, placement *video.Placement) {
 		if placement == nil {
 			m.config.Observer.ForgetVersion(references[index].Version)
 		} else {
@@ -47,8 +48,7 @@ func (m *Mover) LoadPlacements(ctx context.Context, references []video.Reference
 
 // VisitPlacements calls visit with the index and the placement of each reference, or nil for a version
 // without a record. Shards are visited concurrently, and those that fail are skipped.
-func (m *Mover) VisitPlacements(ctx context.Context, references []video.Reference, visit func(int, *video.Placement)) error {
-	store := m.config.Catalog
+func VisitPlacements(ctx context.Context, store *catalog.Catalog, references []video.Reference, visit func(int, *video.Placement)) error {
 	referenceIndexes := make([][]int, store.ShardCount())
 	for index, reference := range references {
 		shardIndex := store.GetShardIndex(reference.ID)

@@ -79,6 +79,9 @@ func (p *Planner) Step(input Input) Output {
 	if !input.IsLoadingPlacements {
 		output.Missing = p.videos.listMissing(p.now)
 	}
+	if input.IsShadow {
+		return output
+	}
 	p.addCopyCredit(sum(balance.Loads), elapsed)
 	output.Proposals = p.proposeExtraCopies()
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.

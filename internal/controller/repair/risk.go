@@ -7,6 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -90,7 +91,7 @@ func (r *Repairer) readPlacements(ctx context.Context, keys []control.RiskKey) (
 	for index, key := range keys {
 		references[index] = key.Reference
 	}
-	return placements, r.config.Mover.VisitPlacements(ctx, references, func(index int, placement *video.Placement) { placements[index] = placement })
+	return placements, mover.VisitPlacements(ctx, r.config.Catalog, references, func(index int, placement *video.Placement) { placements[index] = placement })
 }
 
 func (r *Repairer) describeRisk(placement *video.Placement, view *health.View) api.VideoAtRisk {

@@ -16,7 +16,12 @@ type Leadership struct {
 
 // Campaign returns once node leads. It returns an error only when ctx ends.
 func (c *Catalog) Campaign(ctx context.Context, node cluster.Node) (*Leadership, error) {
-	term, err := election.Campaign(ctx, c.Store, node)
+	return c.CampaignWithProbe(ctx, node, func(context.Context, cluster.Node) bool { return false })
+}
+
+// CampaignWithProbe is Campaign, but takes over sooner from a silent leader for which isStopped is true.
+func (c *Catalog) CampaignWithProbe(ctx context.Context, node cluster.Node, isStopped func(context.Context, cluster.Node) bool) (*Leadership, error) {
+	term, err := election.Campaign(ctx, c.Store, node, isStopped)
 	if err != nil {
 		return nil, err
 	}

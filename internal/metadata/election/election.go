@@ -24,7 +24,9 @@ const (
 	// answered reads excludes the time in which the store, or the standby itself, was stopped.
 	standbyPollInterval = 250 * time.Millisecond
 	takeoverPollCount   = 16
-	shardFenceTimeout   = time.Second
+	// From probePollCount such reads, it also takes over from a leader whose process has stopped.
+	probePollCount    = 4
+	shardFenceTimeout = time.Second
 )
 
 // ErrDeposed means that a newer controller was elected.
@@ -46,8 +48,8 @@ type Term struct {
 	heartbeatFailureCount atomic.Int32
 }
 
-// Campaign returns once node leads. It returns an error only when ctx ends.
-func Campaign(ctx context.Context, store *kv.Store, node cluster.Node) (*Term, error) {
+// Campaign returns once node leads. It returns an error only when ctx ends. A wrong result of isStopped costs only an election.
+func Campaign(ctx context.Context, store *kv.Store, node cluster.Node, isStopped func(context.Context, cluster.Node) bool) (*Term, error) {
 	term := &Term{store: store, value: leaderValue{node, rand.Text()}, installed: make([]atomic.Bool, len(store.Shards))}
 	var lastRevision int64
 	for unchangedCount := 0; ; {
@@ -57,7 +59,7 @@ func Campaign(ctx context.Context, store *kv.Store, node cluster.Node) (*Term, e
 			unchangedCount, lastRevision = 0, revision
 		}
 		isEarlierRun := leader.Node.Name == node.Name && leader.Node.Address == node.Address
-		if err == nil && (revision == 0 || isEarlierRun || unchangedCount >= takeoverPollCount) {
+		if err == nil && (revision == 0 || isEarlierRun || unchangedCount >= takeoverPollCount || unchangedCount >= probePollCount && isStopped(ctx, leader.Node)) {
 			if term.takeOver(ctx, revision) == nil {
 				return term, nil
 			}

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+func TestFirstPlanOfAStandbyHasBudgets(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	gateway, gatewayMux := &fakeGateway{id: 1, videos: []video.Reference{c.upload("pilot", 1).Reference()}}, http.NewServeMux()
+	control.PollGateway.Handle(gatewayMux, gateway.report)
+	control.NotifyGateway.Handle(gatewayMux, gateway.receive)
+	c.addPeer("gateway", cluster.RoleGateway, gatewayMux)
+
+	shadow, standbyMux := &shadowPlanner{settings: c.settings, catalog: c.catalog, logger: slog.New(slog.DiscardHandler)}, http.NewServeMux()
+	var lastStep atomic.Pointer[planningStep]
+	var stepCount atomic.Int32
+	control.ProbeNodes.Handle(standbyMux, func(context.Context, *control.ProbeRequest) (*control.ProbeResult, error) {
+		return &control.ProbeResult{}, nil
+	})
+	repeatStep.Handle(standbyMux, func(_ context.Context, step *planningStep) (*control.Empty, error) {
+		if len(step.Input.Demand) > 0 && stepCount.Load() < 3 {
+			shadow.applyStep(t.Context(), step)
+			shadow.loads.Wait()
+			lastStep.Store(step)
+			stepCount.Add(1)
+		}
+		return &control.Empty{}, nil
+	})
+	c.addPeer("standby", cluster.RoleController, standbyMux)
+	c.startLeader()
+	require.Eventually(t, func() bool { return stepCount.Load() == 3 }, time.Minute, 10*time.Millisecond)
+
+	step := lastStep.Load()
+	step.Input.Now, step.Input.IsShadow = time.Now(), false
+	require.Equal(t, 1, shadow.takePlanner(step.Fence).Step(step.Input).Plan.Admission.GatewayCount)
+	require.Zero(t, shadow.takePlanner(step.Fence).Step(step.Input).Plan.Admission.GatewayCount, "a new planner lacks the placements")
+
+	shadow.applyStep(t.Context(), step)
+	shadow.loads.Wait()
+	require.False(t, shadow.isCurrent(cluster.Fence{Incarnation: step.Fence.Incarnation + 1}), "a rebuild can lower generations")
+}
