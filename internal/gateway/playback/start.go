@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -10,12 +11,16 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // startStream is the only request that admission may refuse.
 func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time) error {
 	s.Versions.CatalogLookups.Inc()
 	placement, err := s.getAvailableVideo(request.Context(), claims)
+	if errors.Is(err, kv.ErrUnavailable) && request.Context().Err() == nil {
+		s.recordShortage(api.ResourceMetadata)
+	}
 	if err != nil {
 		return err
 	}
