@@ -1,12 +1,155 @@
 package planner
 
-import "github.com/sovira/vodstore/internal/model"
+import (
+	"cmp"
+	"math"
+	"slices"
 
-// shedding decides how much load the gateways shed, and how much of the reserve that replaces.
-type shedding struct{}
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+)
 
-// planShedding sets the plan's Shedding, and the reserve for planAdmission.
-func (p *Planner) planShedding([]model.Demand, float64) {}
+const (
+	// Streams are probed from probeUtilization, so that the evidence is ready before the reserve refuses a start.
+	probeUtilization = 0.25
+	// Probes aim at probeCount results, which age with probeTimeConstantSeconds. maxProbeShare of the streams
+	// cost about 0.5% of the bitrate.
+	probeCount, probeTimeConstantSeconds, maxProbeShare = 150, 600, 0.03
+	// confidenceScore is the width of a confidence bound, in standard deviations.
+	confidenceScore = 2
+	// No limit is set once fewer than minAdaptiveShare of the players are known to adapt.
+	minAdaptiveShare = 0.2
+	// The reserve falls by creditedShare of the sheddable load, because switches cost disk time too. minReserveShare
+	// of it remains for the time in which players react.
+	creditedShare, minReserveShare = 0.5, 0.25
 
-// computeReserve returns the fraction of its limit that admission keeps free.
-func (p *Planner) computeReserve() float64 { return p.config.AdmissionReserve }
+	// The level rises above targetCongestion, at once by proportionalGain and then by 1 in riseSeconds, for an excess
+	// of 1. Below it the level falls by 1 in fallSeconds, and in idleFallSeconds for idle disks.
+	targetCongestion, proportionalGain        = 0.6, 0.3
+	riseSeconds, fallSeconds, idleFallSeconds = 12, 30, 10
+	// From limitLevel to 1, the limit falls from maxBitrateFactor to minBitrateFactor times the mean bitrate.
+	limitLevel, maxBitrateFactor, minBitrateFactor = 0.1, 2.5, 0.25
+
+	trafficTimeConstantSeconds, bitrateTimeConstantSeconds = 30, 60
+	// Players have recovered from a limit once their mean bitrate is within bitrateTolerance of that before it.
+	bitrateTolerance = 0.05
+)
+
+// shedding decides how much load the gateways shed, and how much of the reserve that replaces (docs/shedding.md).
+type shedding struct {
+	model.SheddingState
+	hasReports, isBusy bool
+	// ladders is a moving sum of the reports, and readCount that of all videos' reads.
+	ladders   model.LadderTraffic
+	readCount float64
+}
+
+// planShedding sets the Shedding of the plan and of the statistics.
+func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
+	s, status := &p.shedding, &p.statistics.Shedding
+	if status.Reserve = p.config.AdmissionReserve; !p.policy.Shedding {
+		return
+	}
+	s.addReports(reports, p.videos.readRate, elapsed)
+	congestion, idleShare := p.measureCongestion()
+	level := s.updateLevel(congestion, idleShare, elapsed)
+	lowerBound, upperBound := estimateAdaptiveShare(s.Probes, s.Controls)
+	utilization := video.DataFragments * p.totals.presentLoad / max(p.fleet.totalCapacity, 1e-9)
+	switch s.isBusy = utilization > 0.55 || s.isBusy && utilization > 0.45; {
+	case level > 0:
+		status.Deferral = model.DeferAll
+	case s.isBusy && upperBound < minAdaptiveShare:
+		status.Deferral = model.DeferFixedPlayers
+	case s.isBusy:
+		status.Deferral = model.DeferSingleRenditions
+	}
+	if level > limitLevel && upperBound >= minAdaptiveShare {
+		s.IsLowered = true
+		status.MaxBitrate = s.MeanBitrate * maxBitrateFactor * math.Pow(minBitrateFactor/maxBitrateFactor, (level-limitLevel)/(1-limitLevel))
+	}
+	if utilization > probeUtilization && p.config.AdmissionReserve > 0 {
+		status.ProbeShare = s.computeProbeShare()
+	}
+	status.State = s.SheddingState
+	p.plan.Shedding = status.SheddingPlan
+
+	computeLoadShare := func(byteCount float64) float64 { return p.fleet.unit.perByte * byteCount / (s.readCount + 1) }
+	status.AdaptiveShare, status.SheddableShare = lowerBound, lowerBound*min(1, computeLoadShare(s.ladders.SheddableBytes))
+	reserve := max(minReserveShare*p.config.AdmissionReserve, p.config.AdmissionReserve-creditedShare*status.SheddableShare)
+	// The bitrate that players have given up returns, so it leaves no room for more viewers.
+	returningBytes := s.ladders.DiskBytes * max(0, s.MeanBitrate/max(s.ladders.GetMeanBitrate(), 1)-1)
+	status.Reserve = reserve + (1-reserve)*(1-1/(1+computeLoadShare(returningBytes)))
+}
+
+// computeReserve returns the fraction of its limit that admission keeps free. It requires planShedding.
+func (p *Planner) computeReserve() float64 { return p.statistics.Shedding.Reserve }
+
+// measureCongestion returns the servers' mean backlog over that of an overload, and their idle time. One
+// server's congestion counts up to 2.
+func (p *Planner) measureCongestion() (congestion, idleShare float64) {
+	tolerable := p.computeTolerableBacklog()
+	for node, capacity := range p.fleet.capacities {
+		weight := capacity / max(p.fleet.totalCapacity, 1e-9)
+		congestion += weight * min(p.fleet.backlogs[node]/tolerable, 2)
+		idleShare += weight * max(0, 1-p.fleet.nodes[node].Status.Utilization)
+	}
+	return congestion, idleShare
+}
+
+func (s *shedding) addReports(reports []model.Demand, readRate, elapsed float64) {
+	if !s.hasReports && len(reports) > 0 {
+		s.hasReports, s.SheddingState = true, slices.MaxFunc(reports, func(a, b model.Demand) int {
+			return cmp.Compare(a.Shedding.PlannedState.MeanBitrate, b.Shedding.PlannedState.MeanBitrate) // It is 0 after a gateway's restart.
+		}).Shedding.PlannedState
+	}
+	trafficGain, probeGain := computeGain(elapsed, trafficTimeConstantSeconds), computeGain(elapsed, probeTimeConstantSeconds)
+	s.readCount += readRate*elapsed - trafficGain*s.readCount
+	s.ladders.Add(s.ladders, -trafficGain)
+	s.Probes.Add(s.Probes, -probeGain)
+	s.Controls.Add(s.Controls, -probeGain)
+	for i := range reports {
+		s.ladders.Add(reports[i].Shedding.Ladders, 1)
+		s.Probes.Add(reports[i].Shedding.Probes, 1)
+		s.Controls.Add(reports[i].Shedding.Controls, 1)
+	}
+	if mean := s.ladders.GetMeanBitrate(); !s.IsLowered || s.Level == 0 && mean > (1-bitrateTolerance)*s.MeanBitrate {
+		s.MeanBitrate, s.IsLowered = mean, false
+	} else if s.Level == 0 {
+		s.MeanBitrate += computeGain(elapsed, bitrateTimeConstantSeconds) * (mean - s.MeanBitrate)
+	}
+}
+
+// updateLevel is a proportional-integral controller of the congestion. Level is the integral part of its result.
+func (s *shedding) updateLevel(congestion, idleShare, elapsed float64) float64 {
+	excess := congestion - targetCongestion
+	if excess > 0 {
+		s.Level = min(s.Level+elapsed*excess/riseSeconds, 1)
+	} else {
+		s.Level = max(s.Level+elapsed*(excess/fallSeconds-idleShare/idleFallSeconds), 0)
+	}
+	return min(s.Level+proportionalGain*max(0, excess), 1)
+}
+
+// computeProbeShare returns the share that collects the missing results within a minute, and replaces those that age.
+func (s *shedding) computeProbeShare() float64 {
+	rate := max(0, probeCount-s.Probes.Total)/60 + probeCount/float64(probeTimeConstantSeconds)
+	streamCount := s.ladders.Seconds / trafficTimeConstantSeconds
+	return min(rate*model.ProbeDuration.Seconds()/(streamCount+1), maxProbeShare)
+}
+
+// estimateAdaptiveShare returns confidence bounds on the fraction of the players that lower their rung because of a
+// signal. The controls give the fraction that would have done so anyway.
+func estimateAdaptiveShare(probes, controls model.ProbeCounts) (lowerBound, upperBound float64) {
+	// These are the estimates of Agresti and Coull.
+	estimate := func(counts model.ProbeCounts) (share, variance float64) {
+		total := counts.Total + confidenceScore*confidenceScore
+		share = (counts.Lowered + confidenceScore*confidenceScore/2) / total
+		return share, share * (1 - share) / total
+	}
+	probeShare, probeVariance := estimate(probes)
+	controlShare, controlVariance := estimate(controls)
+	// The players that keep their rung in a probe, over those that keep it anyway, are the ones that ignore signals.
+	ignoringShare := (1 - probeShare) / (1 - controlShare)
+	margin := confidenceScore * math.Sqrt(probeVariance+ignoringShare*ignoringShare*controlVariance) / (1 - controlShare)
+	return max(0, 1-ignoringShare-margin), min(1, 1-ignoringShare+margin)
+}

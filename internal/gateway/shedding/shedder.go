@@ -106,15 +106,14 @@ func (s *Shedder) SelectSignal(request Request) (signal Signal) {
 	plan := s.getPlan(now)
 	var excludedBitrate float64
 	if request.isLadder() {
-		s.report.LadderSeconds += request.Duration.Seconds()
-		s.report.LadderBits += request.Duration.Seconds() * request.Bitrate
+		s.report.Ladders.Add(model.LadderTraffic{Seconds: 1, Bits: request.Bitrate}, request.Duration.Seconds())
 		if excludedBitrate = findExcludedBitrate(request.Bitrates, plan.MaxBitrate); plan.MaxBitrate > 0 {
 			current.probe = probe{}
 		} else {
 			excludedBitrate = s.advanceProbe(current, &request, plan.ProbeShare, now)
 		}
 	}
-	signal = current.selectSignal(&request, excludedBitrate, plan.DefersFilling, now)
+	signal = current.selectSignal(&request, excludedBitrate, plan.Deferral, now)
 	if request.isLadder() {
 		signal.MaxBitrate = cmp.Or(signal.MaxBitrate, UnlimitedBitrate)
 		signal.SheddableShare = 1 - request.Bitrates[0]/request.Bitrate
@@ -185,14 +184,12 @@ func (s *Shedder) advanceProbe(current *stream, request *Request, share float64,
 
 // RecordWork counts the disk work of a response. signal is the zero value if SelectSignal was not called.
 func (s *Shedder) RecordWork(signal Signal, work model.DiskWork) {
-	if work.Operations == 0 {
+	if work.Operations == 0 || signal.MaxBitrate == 0 {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.report.Operations += float64(work.Operations)
-	s.report.Bytes += float64(work.Bytes)
-	s.report.SheddableBytes += signal.SheddableShare * float64(work.Bytes)
+	s.report.Ladders.Add(model.LadderTraffic{DiskBytes: 1, SheddableBytes: signal.SheddableShare}, float64(work.Bytes))
 }
 
 // TakeReport returns the counts since the previous call.

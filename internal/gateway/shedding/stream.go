@@ -3,15 +3,17 @@ package shedding
 import (
 	"slices"
 	"time"
+
+	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
-	// No response is held for a buffer under minHeldBuffer, and a buffer up to longBuffer fills at any rate.
-	minHeldBuffer, longBuffer = 12 * time.Second, 30 * time.Second
+	// A buffer up to longBuffer fills at any rate.
+	longBuffer = 30 * time.Second
 	// A hold lasts at most maxHoldFactor times its segment. One of neutralHoldFactor lowers no player's rung.
 	maxHoldFactor, neutralHoldFactor = 1.5, 0.8
-	// A player on an excluded rung is paced at pacingFactor times the lowest such bitrate.
-	pacingFactor = 0.8
+	// A player on an excluded rung is paced at pacingFactor times the lowest such bitrate. CMSD allows cmsdFactor times it.
+	pacingFactor, cmsdFactor = 0.8, 0.95
 	// leavingWindowLength is the number of segments that such a player usually still requests.
 	leavingWindowLength = 4
 	// drainedBuffer is the least that a hold for longer than its segment leaves of a buffer.
@@ -59,52 +61,69 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 }
 
 // selectSignal keeps the stream below excludedBitrate, unless that is 0.
-func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersFilling bool, now time.Time) (signal Signal) {
-	minBuffer, isAboveLimit := s.buffer.minBuffer, excludedBitrate > 0 && request.Bitrate >= excludedBitrate
+func (s *stream) selectSignal(request *Request, excludedBitrate float64, deferral model.Deferral, now time.Time) (signal Signal) {
 	isFixed := !request.isLadder() || s.pacedTime >= pacingTimeout
+	if excludedBitrate > 0 && !isFixed {
+		signal = Signal{MaxBitrate: cmsdFactor * excludedBitrate, Hold: s.computePacingHold(request, excludedBitrate, now)}
+		if request.Bitrate >= excludedBitrate {
+			signal.MaxWindowLength = leavingWindowLength
+		}
+	} else {
+		s.ignoredCount = 0
+	}
+	if buffer := s.buffer.minBuffer; s.isDeferred(request, deferral) && buffer > longBuffer {
+		hold := scaleDuration(request.Duration, neutralHoldFactor)
+		if isFixed {
+			hold = buffer - longBuffer + request.Duration
+		}
+		signal.Hold = max(signal.Hold, limitHold(hold, request.Duration, buffer))
+	}
+	s.buffer.recordHold(request, signal.Hold, now)
+	return signal
+}
+
+// computePacingHold imitates a link that is too slow for excludedBitrate. Pacing only the excluded rungs
+// would make a player return to them every few segments.
+func (s *stream) computePacingHold(request *Request, excludedBitrate float64, now time.Time) time.Duration {
+	isAboveLimit := request.Bitrate >= excludedBitrate
 	if isAboveLimit {
 		if s.ignoredCount++; s.ignoredCount > cmsdRequestCount {
 			s.ignoresCMSD, s.obeysCMSD = true, false
 		}
-	} else if s.getBitrate() < excludedBitrate || excludedBitrate == 0 {
+	} else if s.getBitrate() < excludedBitrate {
 		s.ignoredCount = 0
 	}
-	if !s.ignoresCMSD {
-		signal.MaxBitrate = 0.95 * excludedBitrate
+	// A long buffer can afford not to wait for the effect of CMSD.
+	if !s.ignoresCMSD && (s.obeysCMSD || request.Buffer < drainedBuffer) {
+		return 0
 	}
-	if excludedBitrate > 0 && !isFixed && (s.ignoresCMSD || request.Buffer >= drainedBuffer && !s.obeysCMSD) {
-		buffer, rate := s.buffer.estimateBuffer(request, now), excludedBitrate
-		if s.isAdaptive {
-			buffer = request.Buffer
-		}
-		if isAboveLimit {
-			rate *= pacingFactor
-		}
-		if signal.Hold = limitHold(scaleDuration(request.Duration, request.Bitrate/rate), request.Duration, buffer); isAboveLimit {
-			s.pacedTime += signal.Hold
-		}
+	buffer := s.buffer.estimateBuffer(request, now)
+	if s.isAdaptive {
+		buffer = request.Buffer // At any speed, such a player copes with a slow link.
 	}
-	if defersFilling && minBuffer > longBuffer {
-		factor := neutralHoldFactor
-		if isFixed {
-			factor = maxHoldFactor
-		}
-		signal.Hold = max(signal.Hold, limitHold(scaleDuration(request.Duration, factor), request.Duration, minBuffer))
+	if !isAboveLimit {
+		return limitHold(scaleDuration(request.Duration, request.Bitrate/excludedBitrate), request.Duration, buffer)
 	}
-	s.buffer.recordHold(request, signal.Hold, now)
-	if isAboveLimit && !isFixed {
-		signal.MaxWindowLength = leavingWindowLength
+	hold := limitHold(scaleDuration(request.Duration, request.Bitrate/(pacingFactor*excludedBitrate)), request.Duration, buffer)
+	if hold >= min(request.Duration, maxHold) {
+		s.pacedTime += hold
+	} else if !s.isAdaptive {
+		return 0 // It would lower no rung.
 	}
-	return signal
+	return hold
+}
+
+func (s *stream) isDeferred(request *Request, deferral model.Deferral) bool {
+	if deferral == model.DeferFixedPlayers && request.isLadder() {
+		return !s.isAdaptive && s.probe == probe{}
+	}
+	return deferral == model.DeferAll || deferral > model.DeferNone && !request.isLadder()
 }
 
 // limitHold keeps a hold from emptying the buffer. One that lasts no longer than its segment leaves the
 // buffer at the next request unchanged.
 func limitHold(hold, segmentDuration, buffer time.Duration) time.Duration {
-	if buffer < minHeldBuffer {
-		return 0
-	}
-	return min(hold, maxHold, buffer/(maxSpeed+1), scaleDuration(segmentDuration, maxHoldFactor), max(segmentDuration, buffer-drainedBuffer))
+	return min(hold, maxHold, max(0, buffer)/(maxSpeed+1), scaleDuration(segmentDuration, maxHoldFactor), max(segmentDuration, buffer-drainedBuffer))
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

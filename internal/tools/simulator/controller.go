@@ -62,7 +62,7 @@ func (s *simulation) stepController() {
 	for _, gateway := range s.gateways {
 		if !gateway.isDown {
 			report := gateway.tracker.TakeReport()
-			report.CacheBytes = gateway.cacheBytes
+			report.CacheBytes, report.Shedding = gateway.cacheBytes, gateway.shedder.TakeReport()
 			input.Demand = append(input.Demand, report)
 		}
 	}

@@ -44,6 +44,7 @@ func (s *simulation) impairServer(target *server, fault scenario.Fault) {
 	if fault.Action == scenario.ActionSlow {
 		slowed := target.injection
 		slowed.ShiftMS, slowed.ExpMeanMS = fault.Factor*slowed.ShiftMS, fault.Factor*slowed.ExpMeanMS
+		slowed.SeekMS, slowed.BytesPerSecond = fault.Factor*slowed.SeekMS, slowed.BytesPerSecond/fault.Factor
 		target.queue.SetInjection(slowed)
 		s.AfterFunc(fault.Duration, func() { target.queue.SetInjection(target.injection) })
 		return

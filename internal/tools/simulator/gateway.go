@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/shedding"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
 )
@@ -21,6 +22,7 @@ type gateway struct {
 	isDown     bool
 	tracker    *demand.Tracker
 	admission  *admission.Controller
+	shedder    *shedding.Shedder
 	hedger     *selection.Hedger
 	cacheBytes int64
 	cache      *cache
@@ -34,11 +36,13 @@ type request struct {
 	knownWindow *knownWindow
 	stream      *deadline.Stream
 	report      cmcd.Data
-	onResponse  func()
+	streamID    uint64
+	onResponse  func(shedding.Signal)
 
 	gateway   *gateway
 	arrivedAt time.Time
 	timing    deadline.Timing
+	signal    shedding.Signal
 	tracked   demand.Request
 	read      *read // nil unless the request waits for one
 	hasEnded  bool
@@ -48,6 +52,7 @@ func (s *simulation) newGateway() *gateway {
 	g := &gateway{
 		simulation: s, tracker: demand.NewTracker(s.Now), hedger: selection.NewHedger(), reads: map[objectKey]*read{},
 	}
+	g.shedder = shedding.NewShedder(s.Now, s.probeRandom.Float64)
 	g.cacheBytes, _ = s.scenario.ComputeMemoryCaps()
 	g.cache = newCache(g.cacheBytes)
 	g.admission = admission.NewController(admission.Config{
@@ -73,6 +78,7 @@ func (g *gateway) startStream(source *storedVideo, onDecision func(admitted bool
 
 func (g *gateway) setPlan(plan *model.Plan) {
 	g.admission.SetPlan(plan)
+	g.shedder.SetPlan(plan)
 	for _, decide := range g.heldStarts {
 		decide()
 	}
@@ -89,6 +95,12 @@ func (g *gateway) serveRequest(r *request) {
 		StreamID: uint64(r.knownWindow.readerID), IsFirst: r.timing.IsFirst, Remaining: placement.Duration - r.getPosition() - video.SegmentDuration,
 		ArrivedAt: r.arrivedAt, PlayedAt: r.timing.PlayedAt,
 	})
+	if source := r.key.video; g.scenario.SharedCache.Bytes == 0 && r.key.getRendition() < len(source.bitrates) {
+		r.signal = g.shedder.SelectSignal(shedding.Request{
+			StreamID: r.streamID, Start: r.getPosition(), Duration: video.SegmentDuration, Bitrates: source.bitrates, Bitrate: source.bitrates[r.key.getRendition()],
+			Buffer: r.timing.PlayedAt.Sub(r.arrivedAt), IsReported: r.report.HasDeadline, IsUrgent: r.timing.IsUrgent,
+		})
+	}
 	if g.cache.lookUp(r.key) {
 		r.deliver(model.DiskWork{})
 		return
@@ -104,6 +116,7 @@ func (r *request) getPosition() time.Duration {
 }
 
 func (r *request) recordDelivery(work model.DiskWork, hasFailed bool) {
+	r.gateway.shedder.RecordWork(r.signal, work)
 	r.gateway.tracker.RecordDelivery(r.key.video.copies.Placement, demand.Delivery{
 		ObjectIndex: r.key.index, Position: r.getPosition(), Work: work, PlayedAt: r.timing.PlayedAt, IsExcess: r.timing.IsExcess, IsAuxiliary: hasFailed,
 	})
@@ -113,7 +126,7 @@ func (r *request) deliver(work model.DiskWork) {
 	r.recordDelivery(work, false)
 	r.read = nil
 	r.end()
-	r.onResponse()
+	r.onResponse(r.signal)
 }
 
 // end completes or abandons the request.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/gateway/shedding"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
@@ -52,7 +53,7 @@ func (g *gateway) startRead(first *request) *read {
 			count = selection.AddSpareHolder(candidates, count)
 		}
 		selected = selector.SelectReported(candidates, count, demand)
-		length = r.planWindow(selected)
+		length = r.planWindow(selected, first.signal)
 		known.copies = selected
 		r.setWindow(known, length)
 	} else {
@@ -87,8 +88,11 @@ func (r *read) setWindow(known *knownWindow, length int) {
 	r.window = selection.Window{ReaderID: known.readerID, FollowingLengths: slices.Repeat([]uint32{uint32(r.key.getBlockSize())}, length-1)}
 }
 
-func (r *read) planWindow(selected []selection.Candidate) int {
+func (r *read) planWindow(selected []selection.Candidate, signal shedding.Signal) int {
 	end := (r.key.getRendition() + 1) * r.key.video.SegmentCount
+	if signal.MaxWindowLength > 0 {
+		end = min(end, r.key.index+signal.MaxWindowLength)
+	}
 	for _, candidate := range selected {
 		if covered := candidate.Copy.Range; !covered.IsWhole() {
 			end = min(end, covered.End())

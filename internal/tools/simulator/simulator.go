@@ -21,15 +21,17 @@ import (
 
 type simulation struct {
 	clock
-	scenario   *scenario.Scenario
-	workload   *workload.Workload
-	policy     policy.Policy
-	random     *rand.Rand
-	recorder   *report.Recorder
-	servers    []*server // indexed by video.NodeID - 1
-	gateways   []*gateway
-	controller controller
-	videos     map[string]*storedVideo
+	scenario *scenario.Scenario
+	workload *workload.Workload
+	policy   policy.Policy
+	random   *rand.Rand
+	// probeRandom is separate, so that probes change no other draw.
+	probeRandom *rand.Rand
+	recorder    *report.Recorder
+	servers     []*server // indexed by video.NodeID - 1
+	gateways    []*gateway
+	controller  controller
+	videos      map[string]*storedVideo
 	// sharedCache is a CDN between the viewers and the gateways.
 	sharedCache *cache
 }
@@ -37,8 +39,9 @@ type simulation struct {
 // storedVideo is a video with its current placement.
 type storedVideo struct {
 	*workload.Video
-	copies  *selection.CopyIndex
-	offsets []int64 // of each block in a copy, and then the end of the last
+	copies   *selection.CopyIndex
+	bitrates []float64 // of the rungs
+	offsets  []int64   // of each block in a copy, and then the end of the last
 }
 
 // Run returns the report of one trial. It depends only on the scenario, which includes the seed.
@@ -58,7 +61,7 @@ func newSimulation(input *scenario.Scenario) (*simulation, error) {
 	s := &simulation{
 		clock: clock{now: -input.Warmup - input.Preroll - time.Hour}, scenario: input, workload: workload.New(input), policy: selected,
 		random: rand.New(rand.NewPCG(input.Seed, 3)), recorder: report.NewRecorder(input, 0, 1), videos: map[string]*storedVideo{},
-		sharedCache: newCache(input.ScaleBytes(input.SharedCache.Bytes)),
+		probeRandom: rand.New(rand.NewPCG(input.Seed, 4)), sharedCache: newCache(input.ScaleBytes(input.SharedCache.Bytes)),
 	}
 	for _, injection := range input.ListInjections() {
 		s.servers = append(s.servers, s.newServer(injection))
@@ -93,6 +96,9 @@ func (s *simulation) placeVideos() error {
 		stored := &storedVideo{Video: source, copies: selection.NewCopyIndex(placement), offsets: make([]int64, placement.ObjectCount+1)}
 		for index := range placement.ObjectCount {
 			stored.offsets[index+1] = stored.offsets[index] + int64(objectKey{stored, index}.getBlockSize())
+		}
+		for _, rung := range source.Renditions[:max(1, len(source.Renditions)-1)] {
+			stored.bitrates = append(stored.bitrates, 8*float64(rung.SegmentBytes)/video.SegmentSeconds)
 		}
 		s.videos[source.ID] = stored
 	}

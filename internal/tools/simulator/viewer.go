@@ -7,6 +7,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/cmcd"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/shedding"
+	"github.com/sovira/vodstore/internal/tools/bench/adaptation"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -26,6 +28,11 @@ type viewer struct {
 	requests           []*request
 	requestedAt        time.Duration
 	rung, requestCount int
+	// intendedRung is what the screen and the link call for. Only adaptation makes rung lower.
+	intendedRung int
+	adaptation   *adaptation.Player // nil for a player that ignores slow responses
+	// linkDelay is the time for which the latest segment still occupies the viewer's link.
+	linkDelay time.Duration
 	// pauseCount is the number of the span's pauses that have begun.
 	pauseCount int
 	// spanIndex also invalidates the timers of earlier spans.
@@ -40,7 +47,7 @@ type viewer struct {
 func (s *simulation) addViewer(session *workload.Session) *viewer {
 	v := &viewer{
 		simulation: s, session: session, record: s.recorder.NewViewer(session.Premiere),
-		rung:    session.Rung,
+		rung: session.Rung, intendedRung: session.Rung, adaptation: adaptation.NewPlayer(session), linkDelay: session.TransferTime,
 		windows: slices.Repeat([]knownWindow{{readerID: s.random.Uint32() | 1}}, len(session.Video.Renditions)),
 	}
 	if session.Resident {
@@ -102,7 +109,14 @@ func (v *viewer) resume() {
 func (v *viewer) getSpan() workload.Span { return v.session.Spans[v.spanIndex] }
 
 func (v *viewer) getBuffer() time.Duration {
-	return v.session.ComputeBuffer(v.scenario.ByteScale, v.rung)
+	return v.session.ComputeBuffer(v.scenario.ByteScale, v.selectRung())
+}
+
+func (v *viewer) selectRung() int {
+	if v.adaptation == nil {
+		return v.intendedRung
+	}
+	return v.adaptation.SelectRung(v.intendedRung, v.rung, max(0, v.getBufferEnd()-v.now))
 }
 
 func (v *viewer) getBufferEnd() time.Duration {
@@ -121,7 +135,7 @@ func (v *viewer) scheduleInSpan(at time.Duration, action func()) {
 
 func (v *viewer) scheduleNextAction() {
 	span := v.getSpan()
-	requestAt := max(v.getBufferEnd()-v.getBuffer()+video.SegmentDuration, v.now+v.session.TransferTime)
+	requestAt := max(v.getBufferEnd()-v.getBuffer()+video.SegmentDuration, v.now+v.linkDelay)
 	hasNextSegment := span.FirstSegment+v.fetchedCount < v.session.Video.SegmentCount
 	if pauses := span.Pauses[v.pauseCount:]; len(pauses) > 0 {
 		if pauseAt := v.playStart + pauses[0].After; pauseAt <= min(requestAt, v.getBufferEnd()) || !hasNextSegment {
@@ -146,7 +160,8 @@ func (v *viewer) pausePlayback(duration time.Duration) {
 func (v *viewer) requestSegment() {
 	source, renditions := v.session.Video, []int{0}
 	if source.IsLadder() {
-		v.rung = v.session.SelectRung(v.scenario, v.random, v.rung, v.requestCount, v.now)
+		v.intendedRung = v.session.SelectRung(v.scenario, v.random, v.intendedRung, v.requestCount, v.now)
+		v.rung = v.selectRung()
 		renditions, v.requestCount = []int{v.rung, len(source.Renditions) - 1}, v.requestCount+1
 	}
 	pendingCount := len(renditions)
@@ -161,14 +176,25 @@ func (v *viewer) requestSegment() {
 }
 
 func (v *viewer) requestObject(key objectKey, onResponse func()) {
-	receive := func() { v.scheduleInSpan(v.now+time.Millisecond, onResponse) }
+	requestedAt := v.now
+	receive := func(signal shedding.Signal) {
+		download := adaptation.Download{
+			Rung: key.getRendition(), RequestedAt: requestedAt, HeaderAt: v.now, CompletedAt: max(v.now+time.Millisecond, requestedAt+signal.Hold), MaxBitrate: signal.MaxBitrate,
+		}
+		v.scheduleInSpan(download.CompletedAt, func() {
+			if v.adaptation != nil && download.Rung == v.rung {
+				v.linkDelay = v.adaptation.AddDownload(download)
+			}
+			onResponse()
+		})
+	}
 	if v.sharedCache.lookUp(key) {
-		receive()
+		receive(shedding.Signal{})
 		return
 	}
 	v.sharedCache.insert(key) // A CDN collapses concurrent requests.
 	selected := v.selectGateway()
-	sent := &request{key: key, knownWindow: &v.windows[key.getRendition()], stream: &v.stream, onResponse: receive}
+	sent := &request{key: key, knownWindow: &v.windows[key.getRendition()], stream: &v.stream, streamID: uint64(v.windows[0].readerID), onResponse: receive}
 	if v.requests = append(v.requests, sent); !v.session.Player.NoCMCD {
 		sent.report = cmcd.Data{HasDeadline: true, Deadline: max(0, v.getBufferEnd()-v.now), Startup: !v.isPlaying}
 	}
@@ -193,6 +219,10 @@ func (v *viewer) receiveSegment(latency time.Duration) {
 		deficit = max(0, fullLevel-(v.getBufferEnd()-v.now))
 	}
 	v.record.RecordSegment(v.now, latency, deficit)
+	if start, end := v.getBufferEnd(), v.playStart+v.getSpan().Watch; v.session.Video.IsLadder() && start < end {
+		bitrates := v.scenario.Catalog.Bitrates
+		v.record.RecordBitrate(start, min(start+video.SegmentDuration, end), bitrates[v.rung].Mbps, bitrates[v.intendedRung].Mbps)
+	}
 	v.fetchedCount++
 	v.scheduleNextAction()
 }
