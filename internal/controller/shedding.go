@@ -4,13 +4,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/model"
 )
 
 func (l *leader) getSheddingStatus() api.SheddingStatus {
 	status := l.planning.planner.GetStatistics().Shedding
 	return api.SheddingStatus{
-		DefersFilling: status.Deferral > model.DeferNone, MaxBitrate: status.MaxBitrate,
+		DefersFilling: status.DefersFilling, MaxBitrate: status.MaxBitrate,
 		AdaptiveShare: status.AdaptiveShare, SheddableShare: status.SheddableShare, Reserve: status.Reserve,
 	}
 }

@@ -7,8 +7,8 @@ const ProbeDuration = 32 * time.Second
 
 // SheddingPlan tells gateways how much load to shed. The zero value sheds and probes nothing.
 type SheddingPlan struct {
-	// Deferral selects the players that are kept from extending a long buffer.
-	Deferral Deferral `cbor:",omitempty"`
+	// DefersFilling keeps players from extending a long buffer.
+	DefersFilling bool `cbor:",omitempty"`
 	// MaxBitrate is the highest rung, in bit/s, that players should choose. 0 means no limit.
 	MaxBitrate float64 `cbor:",omitempty"`
 	// ProbeShare is the fraction of the ladders' streams that should be in a probe at any time.
@@ -16,18 +16,6 @@ type SheddingPlan struct {
 	// State returns in the gateways' reports, from which a new leader continues.
 	State SheddingState
 }
-
-// Deferral is a set of streams, each of which contains the previous one.
-type Deferral uint8
-
-// The values are part of the plan's encoding.
-const (
-	DeferNone Deferral = iota
-	DeferSingleRenditions
-	// DeferFixedPlayers adds the ladders' streams that have not been seen to adapt.
-	DeferFixedPlayers
-	DeferAll
-)
 
 // SheddingState is what the planner has learned over minutes.
 type SheddingState struct {

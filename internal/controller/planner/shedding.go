@@ -38,7 +38,7 @@ const (
 // shedding decides how much load the gateways shed, and how much of the reserve that replaces (docs/shedding.md).
 type shedding struct {
 	model.SheddingState
-	hasReports, isBusy bool
+	hasReports bool
 	// ladders is a moving sum of the reports, and readCount that of all videos' reads.
 	ladders   model.LadderTraffic
 	readCount float64
@@ -54,20 +54,12 @@ func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
 	congestion, idleShare := p.measureCongestion()
 	level := s.updateLevel(congestion, idleShare, elapsed)
 	lowerBound, upperBound := estimateAdaptiveShare(s.Probes, s.Controls)
-	utilization := video.DataFragments * p.totals.presentLoad / max(p.fleet.totalCapacity, 1e-9)
-	switch s.isBusy = utilization > 0.55 || s.isBusy && utilization > 0.45; {
-	case level > 0:
-		status.Deferral = model.DeferAll
-	case s.isBusy && upperBound < minAdaptiveShare:
-		status.Deferral = model.DeferFixedPlayers
-	case s.isBusy:
-		status.Deferral = model.DeferSingleRenditions
-	}
+	status.DefersFilling = level > 0
 	if level > limitLevel && upperBound >= minAdaptiveShare {
 		s.IsLowered = true
 		status.MaxBitrate = s.MeanBitrate * maxBitrateFactor * math.Pow(minBitrateFactor/maxBitrateFactor, (level-limitLevel)/(1-limitLevel))
 	}
-	if utilization > probeUtilization && p.config.AdmissionReserve > 0 {
+	if video.DataFragments*p.totals.presentLoad > probeUtilization*p.fleet.totalCapacity && p.config.AdmissionReserve > 0 {
 		status.ProbeShare = s.computeProbeShare()
 	}
 	status.State = s.SheddingState

@@ -113,7 +113,7 @@ func (s *Shedder) SelectSignal(request Request) (signal Signal) {
 			excludedBitrate = s.advanceProbe(current, &request, plan.ProbeShare, now)
 		}
 	}
-	signal = current.selectSignal(&request, excludedBitrate, plan.Deferral, now)
+	signal = current.selectSignal(&request, excludedBitrate, plan.DefersFilling, now)
 	if request.isLadder() {
 		signal.MaxBitrate = cmp.Or(signal.MaxBitrate, UnlimitedBitrate)
 		signal.SheddableShare = 1 - request.Bitrates[0]/request.Bitrate

@@ -15,7 +15,7 @@ import (
 
 var (
 	ladder       = []float64{1.5e6, 3e6, 5e6, 8e6}
-	overloadPlan = model.SheddingPlan{Deferral: model.DeferAll, MaxBitrate: 2e6}
+	overloadPlan = model.SheddingPlan{DefersFilling: true, MaxBitrate: 2e6}
 )
 
 // testPlayer requests one segment at a time, and ignores all signals unless it has onSignal.
@@ -96,7 +96,7 @@ func TestNoSignalStallsAPlayerThatIgnoresIt(t *testing.T) {
 			fastPeriod: []time.Duration{90 * time.Second, time.Hour}[random.IntN(2)],
 		}
 		player.rung, player.maxBuffer = len(player.bitrates)-1, 2*player.segmentDuration+time.Duration(random.ExpFloat64()*float64(40*time.Second))
-		plan := []model.SheddingPlan{overloadPlan, {Deferral: model.DeferAll}, {ProbeShare: 1}}[random.IntN(3)]
+		plan := []model.SheddingPlan{overloadPlan, {DefersFilling: true}, {ProbeShare: 1}}[random.IntN(3)]
 		planStart := time.Duration(random.IntN(3)) * time.Minute
 		result := player.play(plan, planStart, 10*time.Minute)
 		require.Zero(t, result.stalled, fmt.Sprintf("%+v under %+v from %s", player, plan, planStart))

@@ -3,8 +3,6 @@ package shedding
 import (
 	"slices"
 	"time"
-
-	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
@@ -61,7 +59,7 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 }
 
 // selectSignal keeps the stream below excludedBitrate, unless that is 0.
-func (s *stream) selectSignal(request *Request, excludedBitrate float64, deferral model.Deferral, now time.Time) (signal Signal) {
+func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersFilling bool, now time.Time) (signal Signal) {
 	isFixed := !request.isLadder() || s.pacedTime >= pacingTimeout
 	if excludedBitrate > 0 && !isFixed {
 		signal = Signal{MaxBitrate: cmsdFactor * excludedBitrate, Hold: s.computePacingHold(request, excludedBitrate, now)}
@@ -71,7 +69,7 @@ func (s *stream) selectSignal(request *Request, excludedBitrate float64, deferra
 	} else {
 		s.ignoredCount = 0
 	}
-	if buffer := s.buffer.minBuffer; s.isDeferred(request, deferral) && buffer > longBuffer {
+	if buffer := s.buffer.minBuffer; defersFilling && buffer > longBuffer {
 		hold := scaleDuration(request.Duration, neutralHoldFactor)
 		if isFixed {
 			hold = buffer - longBuffer + request.Duration
@@ -111,13 +109,6 @@ func (s *stream) computePacingHold(request *Request, excludedBitrate float64, no
 		return 0 // It would lower no rung.
 	}
 	return hold
-}
-
-func (s *stream) isDeferred(request *Request, deferral model.Deferral) bool {
-	if deferral == model.DeferFixedPlayers && request.isLadder() {
-		return !s.isAdaptive && s.probe == probe{}
-	}
-	return deferral == model.DeferAll || deferral > model.DeferNone && !request.isLadder()
 }
 
 // limitHold keeps a hold from emptying the buffer. One that lasts no longer than its segment leaves the
