@@ -62,6 +62,13 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 	ctx, cancel := context.WithDeadline(ctx, a.Clock.Origin.Add(a.Scenario.Duration+Grace))
 	defer cancel()
 	var group sync.WaitGroup
+	for _, at := range a.Scenario.SharedCache.LossAt {
+		group.Go(func() {
+			if a.Clock.SleepUntil(ctx, at) {
+				a.sharedCache.InvalidateAll()
+			}
+		})
+	}
 	a.isEjected = make([]atomic.Bool, len(a.Gateways))
 	for index := range a.Gateways {
 		group.Go(func() { a.monitorGateway(ctx, index) })
