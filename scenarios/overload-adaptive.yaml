@@ -3,7 +3,7 @@ extends: hard-disk-ladder.yaml
 viewers_per_disk: 90
 metadata_byte_scale: 0.001
 wait_for_replicas: false
-duration: 7m
+duration: 8m
 cluster: {memory_per_viewer: 24MB}
 fleet:
   - {servers: 13, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
@@ -25,6 +25,6 @@ faults:
   - {name: slow, at: 150s, duration: 3m, action: slow, target: storage, count: 13, factor: 1.5}
 windows:
   - {name: full, at: 1m, duration: 90s}
-  - {name: restored, at: 390s}
+  - {name: restored, at: 450s}
 limits: {admitted_only: true, stall_ratio: 0.01}
 efficiency_window: full

@@ -26,7 +26,7 @@ const (
 	// The level rises above targetCongestion, at once by proportionalGain and then by 1 in riseSeconds, for an excess
 	// of 1. Below it the level falls by 1 in fallSeconds, and in idleFallSeconds for idle disks.
 	targetCongestion, proportionalGain        = 0.6, 0.3
-	riseSeconds, fallSeconds, idleFallSeconds = 12, 30, 10
+	riseSeconds, fallSeconds, idleFallSeconds = 25, 35, 10
 	// From limitLevel to 1, the limit falls from maxBitrateFactor to minBitrateFactor times the mean bitrate.
 	limitLevel, maxBitrateFactor, minBitrateFactor = 0.1, 2.5, 0.25
 
@@ -42,6 +42,8 @@ type shedding struct {
 	// ladders is a moving sum of the reports, and readCount that of all videos' reads.
 	ladders   model.LadderTraffic
 	readCount float64
+	// returningShare is the load that has been shed, over the present one. It falls slowly, because players have buffered the lower rungs.
+	returningShare float64
 }
 
 // planShedding sets the Shedding of the plan and of the statistics.
@@ -70,7 +72,8 @@ func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
 	reserve := max(minReserveShare*p.config.AdmissionReserve, p.config.AdmissionReserve-creditedShare*status.SheddableShare)
 	// The bitrate that players have given up returns, so it leaves no room for more viewers.
 	returningBytes := s.ladders.DiskBytes * max(0, s.MeanBitrate/max(s.ladders.GetMeanBitrate(), 1)-1)
-	status.Reserve = reserve + (1-reserve)*(1-1/(1+computeLoadShare(returningBytes)))
+	s.returningShare = max(computeLoadShare(returningBytes), s.returningShare*math.Exp(-elapsed/bitrateTimeConstantSeconds))
+	status.Reserve = reserve + (1-reserve)*s.returningShare/(1+s.returningShare)
 }
 
 // computeReserve returns the fraction of its limit that admission keeps free. It requires planShedding.

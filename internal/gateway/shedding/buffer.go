@@ -8,6 +8,8 @@ const (
 	// A player is steady, at normal speed and with a full buffer, once its inferred buffer has stayed within
 	// steadyTolerance for steadyPeriod. That speed is assumed for up to speedLifetime without a hold.
 	steadyPeriod, steadyTolerance, speedLifetime = 10 * time.Second, time.Second, 20 * time.Second
+	// maxSteadySpeed is the highest speed that passes for normal.
+	maxSteadySpeed = 1 + float64(steadyTolerance)/float64(steadyPeriod)
 )
 
 // bufferBound is a lower bound on a player's buffer. Without CMCD, a player that fills its buffer
@@ -55,7 +57,7 @@ func (b *bufferBound) recordHold(request *Request, hold time.Duration, now time.
 // estimateBuffer is minBuffer for a player that keeps the normal speed which it had before its holds.
 func (b *bufferBound) estimateBuffer(request *Request, now time.Time) time.Duration {
 	if sinceSteady := now.Sub(b.steadyAt); !request.IsReported && sinceSteady-b.heldTime < speedLifetime {
-		return min(b.minBuffer+(maxSpeed-1)*sinceSteady, request.Buffer)
+		return min(b.minBuffer+scaleDuration(sinceSteady, maxSpeed-maxSteadySpeed), request.Buffer)
 	}
 	return b.minBuffer
 }

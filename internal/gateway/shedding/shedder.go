@@ -5,6 +5,7 @@ package shedding
 import (
 	"cmp"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	planLifetime = 30 * time.Second
 	idleTimeout  = 30 * time.Second
 	maxStreams   = 1 << 18
+	// A stream's limit differs from the plan's by up to the factor limitSpread, which is about half a rung.
+	limitSpread = 1.4
 	// controlsPerProbe is high because a control costs nothing.
 	controlsPerProbe = 4
 )
@@ -107,7 +110,7 @@ func (s *Shedder) SelectSignal(request Request) (signal Signal) {
 	var excludedBitrate float64
 	if request.isLadder() {
 		s.report.Ladders.Add(model.LadderTraffic{Seconds: 1, Bits: request.Bitrate}, request.Duration.Seconds())
-		if excludedBitrate = findExcludedBitrate(request.Bitrates, plan.MaxBitrate); plan.MaxBitrate > 0 {
+		if excludedBitrate = findExcludedBitrate(request.Bitrates, current.limitFactor*plan.MaxBitrate); plan.MaxBitrate > 0 {
 			current.probe = probe{}
 		} else {
 			excludedBitrate = s.advanceProbe(current, &request, plan.ProbeShare, now)
@@ -127,7 +130,7 @@ func (s *Shedder) getStream(id uint64, now time.Time) *stream {
 		maps.DeleteFunc(s.streams, func(_ uint64, idle *stream) bool { return now.Sub(idle.requestedAt) > idleTimeout })
 	}
 	if s.streams[id] == nil && len(s.streams) < maxStreams {
-		s.streams[id] = &stream{}
+		s.streams[id] = &stream{limitFactor: math.Pow(limitSpread, 2*s.drawUniform()-1)}
 	}
 	return s.streams[id]
 }

@@ -14,8 +14,8 @@ const (
 	pacingFactor, cmsdFactor = 0.8, 0.95
 	// leavingWindowLength is the number of segments that such a player usually still requests.
 	leavingWindowLength = 4
-	// drainedBuffer is the least that a hold for longer than its segment leaves of a buffer.
-	drainedBuffer = 20 * time.Second
+	// Holds for longer than their segments leave drainedBuffer, or take maxDrainedTime from a shorter one.
+	drainedBuffer, maxDrainedTime = 20 * time.Second, 4 * time.Second
 	// maxHold is below the 10 s after which some players abandon a request.
 	maxHold = 7 * time.Second
 	// A player ignores CMSD if it has kept its rung for cmsdRequestCount requests, and pacing if it has for pacingTimeout.
@@ -30,11 +30,14 @@ type stream struct {
 	// bitrates are those of the last two requests. An audio track that is also a variant alternates with the video.
 	bitrates [2]float64
 
-	buffer bufferBound
+	// limitFactor multiplies the plan's limit, so that the streams of one rung do not all switch at once.
+	limitFactor float64
+	buffer      bufferBound
 
-	// ignoredCount counts the consecutive requests for an excluded rung, and pacedTime sums their holds.
+	// ignoredCount counts the consecutive requests for an excluded rung, pacedTime sums their holds, and
+	// drainedTime what those have taken from the buffer.
 	ignoredCount                       int
-	pacedTime                          time.Duration
+	pacedTime, drainedTime             time.Duration
 	ignoresCMSD, isAdaptive, obeysCMSD bool
 	probe                              probe
 }
@@ -53,7 +56,7 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 	s.requestedAt, s.start, s.end, s.bitrates = now, request.Start, request.Start+request.Duration, [2]float64{request.Bitrate, s.bitrates[0]}
 	if s.getBitrate() < previousBitrate && s.ignoredCount > 0 {
 		s.obeysCMSD, s.isAdaptive = s.pacedTime == 0 && !s.ignoresCMSD, true
-		s.ignoredCount, s.pacedTime = 0, 0
+		s.ignoredCount, s.pacedTime, s.drainedTime = 0, 0, 0
 	}
 	return isContiguous
 }
@@ -103,8 +106,11 @@ func (s *stream) computePacingHold(request *Request, excludedBitrate float64, no
 		return limitHold(scaleDuration(request.Duration, request.Bitrate/excludedBitrate), request.Duration, buffer)
 	}
 	hold := limitHold(scaleDuration(request.Duration, request.Bitrate/(pacingFactor*excludedBitrate)), request.Duration, buffer)
+	if s.drainedTime < maxDrainedTime {
+		hold = max(hold, min(scaleDuration(request.Duration, 1/pacingFactor), maxHold, buffer/(maxSpeed+1)))
+	}
 	if hold >= min(request.Duration, maxHold) {
-		s.pacedTime += hold
+		s.pacedTime, s.drainedTime = s.pacedTime+hold, s.drainedTime+max(0, hold-request.Duration)
 	} else if !s.isAdaptive {
 		return 0 // It would lower no rung.
 	}
