@@ -276,3 +276,19 @@ func (w *Writer) placeInArena(minAddress int64) {
 	w.file, w.arena, w.allocation = file, current, allocation
 	w.allocatedBytes.Store(size)
 }
+
+// checkExtent fails a replica in the arena unless its extent reaches the file offset end, and is still its own.
+// The arena that is loaded after an outage takes that extent as free.
+func (w *Writer) checkExtent(end int64) error {
+	switch {
+	case w.allocation == nil:
+		return nil
+	case end > w.allocatedBytes.Load():
+		w.cancel(fmt.Errorf("read replica %s has at least %d bytes, expected %d", w.header.Key, end, w.allocatedBytes.Load()))
+	case w.arena != w.disk.arena.Load():
+		w.cancel(fmt.Errorf("%w: %s had an outage during the write of %s", ErrDiskFailed, w.disk.root, w.header.Key))
+	default:
+		return nil
+	}
+	return context.Cause(w.ctx)
+}

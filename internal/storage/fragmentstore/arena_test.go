@@ -217,6 +217,29 @@ func TestRemovedArenaLosesOnlyItsReplicas(t *testing.T) {
 	})
 }
 
+func TestArenaIsLoadedAgainAfterAnOutage(t *testing.T) {
+	forEachFileSystem(t, func(t *testing.T, disk *hardDisk) {
+		store, absentRoot := disk.openStore(), disk.root+".absent"
+		replicas := writeCopies(t, store, video.ReplicaFragment, 3, 1<<20)
+		expectedBytes := store.GetStatus().FreeBytes
+		_, interrupted, err := startCopy(store, video.ReplicaFragment, 1<<20)
+		require.NoError(t, err)
+		defer interrupted.Close()
+
+		require.NoError(t, os.Rename(disk.root, absentRoot))
+		store.ProbeDisk(0)
+		require.Error(t, store.GetStatus().Disks[0].Error)
+		require.NoError(t, errors.Join(replicas[0].deleteFrom(store), os.Rename(absentRoot, disk.root)))
+		store.ProbeDisk(0)
+
+		replicas = append(replicas[1:], writeCopies(t, store, video.ReplicaFragment, 3, 1<<20)...)
+		require.Error(t, interrupted.Commit(nil), "another replica has its extent")
+		requireIntact(t, store, replicas...)
+		require.Equal(t, len(replicas), store.GetStatus().CopyCount)
+		require.InDelta(t, expectedBytes, store.GetStatus().FreeBytes, 1<<19)
+	})
+}
+
 func TestRemovedEntryFreesItsExtent(t *testing.T) {
 	forEachFileSystem(t, func(t *testing.T, disk *hardDisk) {
 		store := disk.openStore()

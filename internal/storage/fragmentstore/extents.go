@@ -16,7 +16,7 @@ const maxAllocationStep = 128 << 20
 // otherwise interleave the extents of concurrent copies.
 func (w *Writer) allocateThrough(end int64) {
 	allocated := w.allocatedBytes.Load()
-	if end <= allocated || max(end, w.expectedBytes) <= writebackBytes {
+	if end <= allocated || w.allocation != nil || max(end, w.expectedBytes) <= writebackBytes {
 		return
 	}
 	target := w.expectedBytes + MaxHeaderSize

@@ -188,10 +188,6 @@ func (w *Writer) VerifyBlock(slot Slot, block []byte) error {
 
 // WriteBlock writes a verified block. It may be called concurrently. An error fails the copy.
 func (w *Writer) WriteBlock(slot Slot, block []byte) error {
-	if end := slot.fileOffset + int64(len(block)); w.allocation != nil && end > w.allocatedBytes.Load() {
-		w.cancel(fmt.Errorf("read replica %s has at least %d bytes, expected %d", w.header.Key, end, w.allocatedBytes.Load()))
-		return context.Cause(w.ctx)
-	}
 	w.allocateThrough(slot.fileOffset + int64(len(block)))
 	if err := w.writeRange(block, slot.fileOffset); err != nil {
 		return err
@@ -215,6 +211,9 @@ func (w *Writer) evictPagesBefore(end int64) {
 }
 
 func (w *Writer) writeRange(data []byte, fileOffset int64) error {
+	if err := w.checkExtent(fileOffset + int64(len(data))); err != nil {
+		return err
+	}
 	if fileOffset+int64(len(data)) > w.allocatedBytes.Load() { // allocateThrough has charged its own range.
 		w.disk.unwrittenBytes.Add(int64(len(data)))
 		defer w.disk.unwrittenBytes.Add(-int64(len(data)))
@@ -335,8 +334,8 @@ func (w *Writer) endCommit() {
 
 func (w *Writer) publishFile() error {
 	store, key, size := w.store, w.header.Key, w.header.getFileSize()
-	if w.allocation != nil && w.arena != w.disk.arena.Load() {
-		return fmt.Errorf("%w: %s had an outage during the write of %s", ErrDiskFailed, w.disk.root, key)
+	if err := w.checkExtent(size); err != nil {
+		return err
 	}
 	previousPath, path := w.disk.getPath(key, size), w.disk.formatPath(key, size, w.allocation)
 	if err := w.callDisk(func() error { return store.config.FileSystem.Rename(w.temporaryPath, path) }); err != nil {
