@@ -81,7 +81,7 @@ func TestOnlyTheHottestParityFragmentsAreCached(t *testing.T) {
 
 func TestWritesOfAnyDayStayWithinTheCapacity(t *testing.T) {
 	const capacity = 1 << 20
-	cache, budget, hourlyBytes := newPolicy(capacity, 256, 1, func(flashFile) {}), &writeBudget{}, make([]int64, 100)
+	cache, budget, hourlyBytes := newPolicy(capacity, 256, 1, memoryPiecesPerGranule, func(flashFile) {}), &writeBudget{}, make([]int64, 100)
 	var totalBytes int64
 	for hour := range hourlyBytes {
 		for request := range 5000 {
@@ -154,7 +154,7 @@ func TestResizedOrEmptiedFlashIsFilledAgainAtOnce(t *testing.T) {
 	directory := t.TempDir()
 	// fillFlash pins copyCount copies from firstID up in a flash of their size, and returns how many it holds.
 	fillFlash := func(firstID, copyCount byte) (cachedCount byte) {
-		flash, err := OpenFlash(directory, int64(copyCount)*(copyBytes+minFileBytes/maxPiecesPerGranule))
+		flash, err := OpenFlash(directory, int64(copyCount)*(copyBytes+minFileBytes/flashPiecesPerGranule))
 		require.NoError(t, err)
 		var copies []video.ByteRange
 		for index := range copyCount {

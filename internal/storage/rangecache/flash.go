@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	flashGranuleCount = 8192
+	// With 650 GB, a piece then counts as at least 1 MB, which is a minute of audio.
+	flashGranuleCount, flashPiecesPerGranule = 8192, 64
 	// minFileBytes is the space that a file system allocates to any file.
 	minFileBytes = 4096
 	// formatDirectoryName contains the format version.
@@ -80,7 +81,7 @@ func (f *Flash) loadFiles(capacityBytes int64) error {
 		}
 	}
 	availableBytes := int64(space.Bavail*uint64(space.Bsize)) + foundBytes
-	f.policy = newPolicy(cmp.Or(capacityBytes, availableBytes/10*9), flashGranuleCount, minFileBytes, func(file flashFile) { f.evicted = append(f.evicted, file) })
+	f.policy = newPolicy(cmp.Or(capacityBytes, availableBytes/10*9), flashGranuleCount, minFileBytes, flashPiecesPerGranule, func(file flashFile) { f.evicted = append(f.evicted, file) })
 	f.loadState()
 	for _, file := range files {
 		f.insertPiece(file)

@@ -6,7 +6,7 @@ import (
 )
 
 // With the memory of a real node, a granule is then about one window.
-const memoryGranuleCount = 1024
+const memoryGranuleCount, memoryPiecesPerGranule = 1024, 16
 
 // Free memory takes any range of a data fragment, so that its second request is already a hit.
 var memoryThreshold = threshold{minRequests: -1, margin: 1.5}
@@ -18,7 +18,7 @@ type Memory struct {
 
 // NewMemory returns an empty cache.
 func NewMemory(capacityBytes int64) *Memory {
-	return &Memory{newPolicy(capacityBytes, memoryGranuleCount, 1, func(piece[[]byte]) {})}
+	return &Memory{newPolicy(capacityBytes, memoryGranuleCount, 1, memoryPiecesPerGranule, func(piece[[]byte]) {})}
 }
 
 // Offer copies what is worth caching of consecutive blocks that have been read from a disk.

@@ -58,7 +58,8 @@ func (p *policy[Value]) PinRanges(ranges []video.ByteRange, maxBytes int64) (pin
 	pins, freeBytes := pinSet{byKey: map[video.CopyKey][]extent{}}, min(maxBytes, p.capacityBytes)
 	for _, candidate := range ranges {
 		pin := extent{candidate.Key, candidate.Start, candidate.End}
-		if charge := pin.getLength() + p.computeCharge(extent{}); 0 <= pin.start && pin.start < pin.end && charge <= freeBytes {
+		// The addition is for the short pieces that the granules' boundaries cut off.
+		if charge := p.computeCharge(pin) + p.minPieceBytes/4; 0 <= pin.start && pin.start < pin.end && charge <= freeBytes {
 			pins.addPin(pin)
 			pinned, freeBytes = append(pinned, candidate), freeBytes-charge
 		}

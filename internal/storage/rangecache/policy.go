@@ -22,8 +22,6 @@ const (
 	// Caching more than 8 of 12 fragments gains nothing, so every node prefers the data fragments,
 	// which need no decoding. The hottest parity fragments cover for a node that is down.
 	parityDiscount = 16
-	// A piece is charged at least 1/maxPiecesPerGranule of a granule, which bounds their number.
-	maxPiecesPerGranule = 64
 	// A range is ignored unless the cache has room for minRangeCount of its length.
 	minRangeCount = 4
 )
@@ -91,6 +89,8 @@ func (g *granule[Value]) findPiece(offset int64) int {
 // policy decides what a cache holds: the granules with the highest decayed request counts.
 type policy[Value any] struct {
 	capacityBytes, granuleBytes int64
+	// A piece is charged at least minPieceBytes, which bounds their number.
+	minPieceBytes int64
 	// release is called, with the mutex held, for each piece that leaves the cache.
 	release func(piece[Value])
 
@@ -107,10 +107,11 @@ type policy[Value any] struct {
 }
 
 // newPolicy divides the capacity into up to 2*granuleCount granules of at least minGranuleBytes.
-func newPolicy[Value any](capacityBytes, granuleCount, minGranuleBytes int64, release func(piece[Value])) *policy[Value] {
+func newPolicy[Value any](capacityBytes, granuleCount, minGranuleBytes, piecesPerGranule int64, release func(piece[Value])) *policy[Value] {
 	granuleBytes := int64(1) << (bits.Len64(uint64(max(capacityBytes/granuleCount, minGranuleBytes))) - 1)
 	return &policy[Value]{
-		capacityBytes: capacityBytes, granuleBytes: granuleBytes, release: release, limitBytes: capacityBytes, lowestLimitBytes: capacityBytes,
+		capacityBytes: capacityBytes, granuleBytes: granuleBytes, minPieceBytes: granuleBytes / piecesPerGranule,
+		release: release, limitBytes: capacityBytes, lowestLimitBytes: capacityBytes,
 		random: rand.New(rand.NewPCG(0, 0)), granules: map[granuleKey]*granule[Value]{},
 		counts: make(frequencyTable, granuleCount*countersPerGranule/bucketSize),
 	}
@@ -272,7 +273,7 @@ func (p *policy[Value]) updateListing(cached *granule[Value]) {
 }
 
 func (p *policy[Value]) computeCharge(cached extent) int64 {
-	return max(cached.getLength(), p.granuleBytes/maxPiecesPerGranule)
+	return max(cached.getLength(), p.minPieceBytes)
 }
 
 // drawVictim returns the least requested granule of a sample. It requires the mutex and a granule.

@@ -129,7 +129,7 @@ type localPlacement struct {
 }
 
 func newLocalPlacement(capacityBytes, granuleCount int64, budget *writeBudget, cachesParity bool) placement {
-	return &localPlacement{newPolicy(capacityBytes, granuleCount, 1, func(flashFile) {}), budget, cachesParity}
+	return &localPlacement{newPolicy(capacityBytes, granuleCount, 1, memoryPiecesPerGranule, func(flashFile) {}), budget, cachesParity}
 }
 
 func (*localPlacement) startHour(int) int64 { return 0 }
