@@ -50,11 +50,18 @@ func (r *readProfile) countCopiesPerMiss() float64 {
 	return video.DataFragments - (video.DataFragments-1)*min(1, float64(r.DiskReplicas.Misses/(r.delivered.Misses+1)))
 }
 
-// computeFlashHitRatio returns that of the reads that miss memory, once viewers have dispersed. The
-// beginnings of videos do not count, because flash prefers them.
+// computeFlashHitRatio returns that of flash and assigned memory among the reads that miss the other caches, once
+// viewers have dispersed. Those tiers prefer the beginnings of videos, whose reads end after a surge. Steady arrivals
+// give the first eighth of the videos up to maxEarlyRatio of the reads of the rest. The more it has beyond that, the less it counts.
 func (r *readProfile) computeFlashHitRatio() float64 {
-	const priorMisses = 500
-	return r.LaterFlashObjects / (r.LaterFlashObjects + r.LaterMisses + priorMisses)
+	const priorMisses, maxEarlyRatio = 500, 0.5
+	earlyHits, earlyMisses := max(0, r.FlashReplicaObjects-r.LaterFlashObjects), max(0, float64(r.delivered.Misses)-r.LaterMisses)
+	laterCount := r.LaterFlashObjects + r.LaterMisses
+	earlyWeight := math.Pow(min(1, maxEarlyRatio*laterCount/(earlyHits+earlyMisses+1)), 2)
+	if earlyHits == 0 { // Flash holds fragments, whose early hits are not counted.
+		earlyWeight = 0
+	}
+	return (r.LaterFlashObjects + earlyWeight*earlyHits) / (laterCount + earlyWeight*(earlyHits+earlyMisses) + priorMisses)
 }
 
 // computeFallbackGrowth returns the load that losing all read replicas would add, as a fraction of the present one.

@@ -1,0 +1,26 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/model"
+)
+
+func TestHitsAtTheBeginningsOfVideosCountOnlyAsFarAsTheyLast(t *testing.T) {
+	const earlyHitRatio, laterHitRatio = 0.8, 0.2
+	forecastHitRatio := func(earlyCount, laterCount float64) float64 {
+		profile := readProfile{
+			ReadProfile: model.ReadProfile{
+				FlashReplicaObjects: earlyHitRatio*earlyCount + laterHitRatio*laterCount,
+				LaterFlashObjects:   laterHitRatio * laterCount, LaterMisses: (1 - laterHitRatio) * laterCount,
+			},
+			delivered: model.Traffic{Misses: float32((1-earlyHitRatio)*earlyCount + (1-laterHitRatio)*laterCount)},
+		}
+		return profile.computeFlashHitRatio()
+	}
+	require.InDelta(t, 0.35, forecastHitRatio(1e6, 3e6), 0.001, "steady arrivals")
+	require.InDelta(t, laterHitRatio, forecastHitRatio(9e6, 1e6), 0.02, "a surge")
+	require.Zero(t, forecastHitRatio(1e6, 0), "nobody is past a beginning")
+}
