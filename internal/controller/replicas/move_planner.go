@@ -64,22 +64,33 @@ func (p *movePlanner) countUnbalancedNodes() (count int) {
 	return count
 }
 
-// listTargets returns the nodes that may relieve source, and the level up to which they may be filled.
-// One of the two must have been out of balance.
-func (p *movePlanner) listTargets(source video.NodeID, kind resource) (targets []video.NodeID, maxLevel float64) {
+// listTargets returns the nodes that may relieve source. One of the two must have been out of balance.
+func (p *movePlanner) listTargets(source video.NodeID, kind resource) []video.NodeID {
 	switch found := &p.imbalances[kind]; {
 	case p.used.nodes[source].getAmount(kind) <= found.meanLevel*p.capacities[source][kind].getUpperBound() || !p.view.Get(source).IsUp():
-		return nil, 0
-	case found.isOverloaded[source]: // Its hottest replicas may exceed what any one node lacks.
-		return found.belowShare, imbalanceFactor * found.meanLevel
+		return nil
+	case found.isOverloaded[source]:
+		return found.belowShare
 	default:
-		return found.underloaded, found.meanLevel
+		return found.underloaded
 	}
+}
+
+// hasRoom reports whether the replica keeps target within its share. The hottest replicas of an overloaded node
+// may exceed what any one node lacks, so for those the target only has to be within its share before the move.
+func (p *movePlanner) hasRoom(target video.NodeID, next moveCandidate) bool {
+	kind := next.moved.resource
+	found, amount := &p.imbalances[kind], next.moved.getAmount(kind)
+	limit := found.meanLevel * p.capacities[target][kind].getLowerBound()
+	if found.isOverloaded[next.stored.Node] {
+		limit = min(limit+amount, imbalanceFactor*limit)
+	}
+	return p.used.nodes[target].getAmount(kind)+amount <= limit
 }
 
 // considerReplica remembers a replica that might move. One with less than half of its node's mean load for each byte is not worth copying.
 func (p *movePlanner) considerReplica(placement *video.Placement, stored video.Copy, moved replicaUsage) {
-	if targets, _ := p.listTargets(stored.Node, moved.resource); len(targets) == 0 || moved.density < p.minDensity {
+	if len(p.listTargets(stored.Node, moved.resource)) == 0 || moved.density < p.minDensity {
 		return
 	}
 	if source := p.used.nodes[stored.Node]; moved.resource == diskTime && 2*moved.diskLoad*float64(source.bytes-source.cacheBytes) < source.diskLoad*float64(moved.bytes) {
@@ -122,14 +133,12 @@ func (p *movePlanner) planMoves() (moves []move) {
 
 // chooseTarget returns 0 if no move improves the balance.
 func (p *movePlanner) chooseTarget(next moveCandidate) video.NodeID {
-	kind := next.moved.resource
-	targets, maxLevel := p.listTargets(next.stored.Node, kind)
+	targets := p.listTargets(next.stored.Node, next.moved.resource)
 	for range min(len(targets), choiceCount) {
 		target := targets[p.attemptCount%len(targets)]
 		p.attemptCount++
 		losesCache := next.moved.cacheBytes > 0 && p.capacities[target][cacheSpace].current == 0 && p.capacities[next.stored.Node][cacheSpace].current > 0
-		if !losesCache && p.used.nodes[target].getAmount(kind)+next.moved.getAmount(kind) <= maxLevel*p.capacities[target][kind].getLowerBound() &&
-			p.capacities.improvesBalance(&p.used, next.stored.Node, target, next.moved) &&
+		if !losesCache && p.hasRoom(target, next) && p.capacities.improvesBalance(&p.used, next.stored.Node, target, next.moved) &&
 			!slices.Contains(next.excluded, target) && acceptsReplica(p.view.Get(target), p.receivedBytes[target]+next.moved.bytes) {
 			return target
 		}

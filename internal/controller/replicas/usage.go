@@ -14,6 +14,8 @@ const (
 	popularityClassCount = 24
 	// A replica is heavy from heavyDiskShare of a mean disk's load. Each class has too few of those to be balanced by itself.
 	heavyDiskShare = 0.005
+	// Reads follow whichever copy of a range has moved to an idle disk, so the alternates move late.
+	alternateDensityFactor = 0.1
 )
 
 // nodeUsage sums replicas. Each of their ranges counts either as cacheBytes or as diskLoad.
@@ -132,7 +134,9 @@ func (v assessedVersion) visitUsage(ranked *ranking, stored video.Copy, visit fu
 		}
 	}
 	used.isHeavy, used.density = used.diskLoad >= heavyDiskShare*ranked.diskLoad, used.diskLoad/float64(used.bytes)
-	if cachedLoad > used.diskLoad {
+	if stored.IsAlternate() {
+		used.density *= alternateDensityFactor
+	} else if cachedLoad > used.diskLoad {
 		used.resource, used.density = cacheSpace, float64(used.cacheBytes)*ranked.cacheThreshold/float64(used.bytes)
 	}
 	return used
