@@ -71,6 +71,10 @@ func loadCorrectedBudget(s *scenario.Scenario, clusterDirectory string) float64 
 func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 	converted := ConvertBudgets(s)
 	config.FlashBytes = converted.FlashBytes
+	if hasConvertedBudgets(s) {
+		// Flash keeps its own counts, so repeated trials would cache the rare videos that each of them plays. The audit shows what is left.
+		_ = os.RemoveAll(filepath.Join(config.Directory, "flash"))
+	}
 	if _, memoryBytes := s.ComputeMemoryCaps(); config.StorageCacheBytes != nil && *config.StorageCacheBytes == memoryBytes {
 		*config.StorageCacheBytes = converted.MemoryBytes
 	}
