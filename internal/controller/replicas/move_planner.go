@@ -76,18 +76,6 @@ func (p *movePlanner) listTargets(source video.NodeID, kind resource) []video.No
 	}
 }
 
-// hasRoom reports whether the replica keeps target within its share. The hottest replicas of an overloaded node
-// may exceed what any one node lacks, so for those the target only has to be within its share before the move.
-func (p *movePlanner) hasRoom(target video.NodeID, next moveCandidate) bool {
-	kind := next.moved.resource
-	found, amount := &p.imbalances[kind], next.moved.getAmount(kind)
-	limit := found.meanLevel * p.capacities[target][kind].getLowerBound()
-	if found.isOverloaded[next.stored.Node] {
-		limit = min(limit+amount, imbalanceFactor*limit)
-	}
-	return p.used.nodes[target].getAmount(kind)+amount <= limit
-}
-
 // considerReplica remembers a replica that might move. One with less than half of its node's mean load for each byte is not worth copying.
 func (p *movePlanner) considerReplica(placement *video.Placement, stored video.Copy, moved replicaUsage) {
 	if len(p.listTargets(stored.Node, moved.resource)) == 0 || moved.density < p.minDensity {
@@ -131,17 +119,24 @@ func (p *movePlanner) planMoves() (moves []move) {
 	return moves
 }
 
-// chooseTarget returns 0 if no move improves the balance.
-func (p *movePlanner) chooseTarget(next moveCandidate) video.NodeID {
-	targets := p.listTargets(next.stored.Node, next.moved.resource)
+// chooseTarget returns the least loaded of choiceCount targets, or 0 if no move improves the balance. A target stays
+// within its share, except for the hottest replicas of an overloaded node, which may exceed what any one node lacks.
+func (p *movePlanner) chooseTarget(next moveCandidate) (best video.NodeID) {
+	kind, source := next.moved.resource, next.stored.Node
+	targets, found := p.listTargets(source, kind), &p.imbalances[kind]
+	bestLevel := found.meanLevel
+	if found.isOverloaded[source] {
+		bestLevel *= imbalanceFactor
+	}
 	for range min(len(targets), choiceCount) {
 		target := targets[p.attemptCount%len(targets)]
 		p.attemptCount++
-		losesCache := next.moved.cacheBytes > 0 && p.capacities[target][cacheSpace].current == 0 && p.capacities[next.stored.Node][cacheSpace].current > 0
-		if !losesCache && p.hasRoom(target, next) && p.capacities.improvesBalance(&p.used, next.stored.Node, target, next.moved) &&
+		level := (p.used.nodes[target].getAmount(kind) + next.moved.getAmount(kind)) / p.capacities[target][kind].getLowerBound()
+		losesCache := next.moved.cacheBytes > 0 && p.capacities[target][cacheSpace].current == 0 && p.capacities[source][cacheSpace].current > 0
+		if level <= bestLevel && !losesCache && p.capacities.improvesBalance(&p.used, source, target, next.moved) &&
 			!slices.Contains(next.excluded, target) && acceptsReplica(p.view.Get(target), p.receivedBytes[target]+next.moved.bytes) {
-			return target
+			best, bestLevel = target, level
 		}
 	}
-	return 0
+	return best
 }
