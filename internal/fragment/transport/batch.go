@@ -5,7 +5,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 )
 
 // batch is the bytes of one write on a connection.
@@ -50,10 +49,6 @@ func (b *batch) seal(socket *socket, stream io.Writer) error {
 			smallBytes += len(piece)
 		}
 	}
-	if socket.records != nil {
-		b.replacePieces(socket.records.AppendRecords(b.allocate(tlsrecord.ComputeSealedSize(totalBytes)), b.pieces))
-		return nil
-	}
 	// The margin is for record headers and tags; append handles any excess.
 	socket.swapOutput(append(b.allocate(totalBytes+totalBytes/32+256), socket.swapOutput(nil)...))
 	// Small pieces are joined, because each Write starts a TLS record.
@@ -68,14 +63,10 @@ func (b *batch) seal(socket *socket, stream io.Writer) error {
 		joined = joined[:0]
 	}
 	_, err := stream.Write(joined)
-	b.replacePieces(socket.swapOutput(nil))
-	return err
-}
-
-func (b *batch) replacePieces(records []byte) {
 	clear(b.pieces)
-	b.pieces = append(b.pieces[:0], records)
+	b.pieces = append(b.pieces[:0], socket.swapOutput(nil))
 	b.unsent = b.pieces
+	return err
 }
 
 // send writes the unsent bytes: all of them if wait is set, and otherwise those that the kernel

@@ -15,7 +15,6 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 )
 
 const (
@@ -86,8 +85,7 @@ func (p *Peer) endConnection(cause error) {
 }
 
 func (c *clientConnection) performHandshake(config *tls.Config) (greeting responseHeader, err error) {
-	handshake := tlsrecord.NewHandshake(c.socket, true)
-	secure := tls.Client(handshake, handshake.AdaptConfig(config))
+	secure := tls.Client(c.socket, config)
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return greeting, err
 	}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/fragment/selection"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
@@ -38,7 +37,7 @@ func Serve(n *node.Node, handler Handler) {
 	n.Listener = Register(n.Server, n.Listener, handler, n.Logger)
 }
 
-// Register adds the read protocol to a TLS server, which must then serve the returned listener with tlsrecord.ServeHTTPS.
+// Register adds the read protocol to a TLS server, which must then serve the returned listener.
 func Register(httpServer *http.Server, listener net.Listener, handler Handler, logger *slog.Logger) net.Listener {
 	server := &server{handler: handler, logger: logger}
 	httpServer.RegisterOnShutdown(func() {
@@ -96,7 +95,7 @@ type serverConnection struct {
 
 func (s *server) serveConnection(secure *tls.Conn) error {
 	connection := &serverConnection{
-		server: s, socket: secure.NetConn().(*tlsrecord.Handshake).NetConn().(*socket), requests: map[uint32]*Request{},
+		server: s, socket: secure.NetConn().(*socket), requests: map[uint32]*Request{},
 	}
 	s.sockets.Store(connection.socket, nil)
 	defer s.sockets.Delete(connection.socket)

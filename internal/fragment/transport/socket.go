@@ -12,7 +12,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 )
 
 const (
@@ -26,9 +25,8 @@ const (
 type socket struct {
 	*nonblock.Conn
 	raw syscall.RawConn
-	// enableBatching sets these three.
+	// batching and plaintext are set by enableBatching.
 	batching, plaintext bool
-	records             *tlsrecord.Conn // nil unless it has replaced crypto/tls
 
 	input             *buffer.Buffer
 	unread            []byte
@@ -67,9 +65,6 @@ func (s *socket) enableBatching(secure *tls.Conn) io.ReadWriter {
 	s.batching = true
 	if s.plaintext = secure.ConnectionState().NegotiatedProtocol == plaintextProtocol; s.plaintext {
 		return s
-	}
-	if s.records = secure.NetConn().(*tlsrecord.Handshake).TakeOver(secure, tlsrecord.TrustedInputBytes); s.records != nil {
-		return s.records
 	}
 	return secure
 }

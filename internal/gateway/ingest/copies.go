@@ -132,9 +132,7 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 			Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments,
 			Age: time.Since(u.startedAt), MaxWait: target.maxWait,
 		}
-		group.Go(func() {
-			target.writer, target.err = transport.OpenCopyWriter(ctx, u.getWriteClient(), target.Address, header)
-		})
+		group.Go(func() { target.writer, target.err = transport.OpenCopyWriter(ctx, u.Client, target.Address, header) })
 	}
 	group.Wait()
 	return nil

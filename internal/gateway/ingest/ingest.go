@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -24,7 +23,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/platform/digest"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -60,17 +58,7 @@ type Uploader struct {
 	// RetainReplacedFor is how long the version that an upload replaces stays readable.
 	RetainReplacedFor time.Duration
 
-	commits         commitQueue
-	writeClientOnce sync.Once
-	writeClient     *http.Client
-}
-
-// getWriteClient returns Client with the faster encryption of package tlsrecord.
-func (u *Uploader) getWriteClient() *http.Client {
-	u.writeClientOnce.Do(func() {
-		u.writeClient = &http.Client{Transport: tlsrecord.NewTransport(u.Client.Transport.(*http.Transport))}
-	})
-	return u.writeClient
+	commits commitQueue
 }
 
 // integrityChecker is a source that can tell whether its earlier reads were correct.

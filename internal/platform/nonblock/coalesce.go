@@ -1,6 +1,7 @@
 package nonblock
 
 import (
+	"crypto/tls"
 	"net"
 
 	"github.com/sovira/vodstore/internal/platform/buffer"
@@ -8,8 +9,8 @@ import (
 
 // Unwrap returns the *Conn that connection is, embeds, or is a TLS layer on, or nil.
 func Unwrap(connection net.Conn) *Conn {
-	if layer, found := connection.(interface{ NetConn() net.Conn }); found {
-		return Unwrap(layer.NetConn())
+	if secure, found := connection.(*tls.Conn); found {
+		connection = secure.NetConn()
 	}
 	if wrapper, found := connection.(interface{ getConn() *Conn }); found {
 		return wrapper.getConn()
@@ -20,13 +21,10 @@ func Unwrap(connection net.Conn) *Conn {
 // getConn is promoted to the types that embed a *Conn.
 func (c *Conn) getConn() *Conn { return c }
 
-// A write of minDirectBytes is never collected, because copying it would cost more than its system call.
-const minDirectBytes = 32 << 10
-
 // Sink consumes all of pieces, whose elements it may modify, or fails.
 type Sink func(pieces [][]byte) error
 
-// Coalesce calls write, during which Write collects up to capacity bytes of small writes, and passes them to sink
+// Coalesce calls write, during which Write collects up to capacity bytes and passes them to sink
 // together with the next data. That saves a system call and a packet for each TLS record or HTTP
 // header. A nil sink is the connection itself. Calls must not overlap. A nil Conn only calls write.
 func (c *Conn) Coalesce(capacity int, sink Sink, write func() error) error {
@@ -57,7 +55,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.cork.memory != nil || c.cork.count.Load() > 0 {
 		return c.writeCorked(data)
 	}
-	if len(data) < minDirectBytes && len(data) <= cap(c.collected)-len(c.collected) {
+	if len(data) <= cap(c.collected)-len(c.collected) {
 		c.collected = append(c.collected, data...)
 		return len(data), nil
 	}

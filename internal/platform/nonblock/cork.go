@@ -23,7 +23,7 @@ type corkState struct {
 	length int
 }
 
-// Cork makes Write collect small writes for up to maxCorkDelay, until Uncork. Unlike Coalesce it is for
+// Cork makes Write collect data for up to maxCorkDelay, until Uncork. Unlike Coalesce it is for
 // writes of other goroutines, such as the frames of HTTP/2, and calls may overlap.
 func (c *Conn) Cork() {
 	c.cork.timerOnce.Do(func() { c.cork.timer = time.AfterFunc(maxCorkDelay, c.flushCorked) })
@@ -46,7 +46,7 @@ func (c *Conn) flushCorked() {
 
 func (c *Conn) writeCorked(data []byte) (int, error) {
 	cork := &c.cork
-	if cork.count.Load() == 0 || len(data) >= minDirectBytes || cork.length+len(data) > corkBytes {
+	if cork.count.Load() == 0 || cork.length+len(data) > corkBytes {
 		if err := c.sendCorked(data); err != nil {
 			return 0, err
 		}

@@ -24,7 +24,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -144,7 +143,7 @@ func (n *Node) HandleHealth(mux *http.ServeMux) {
 func (n *Node) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return RunHTTPServer(ctx, n.Server, func() error { return tlsrecord.ServeHTTPS(n.Server, n.Listener) })
+		return RunHTTPServer(ctx, n.Server, func() error { return n.Server.ServeTLS(n.Listener, "", "") })
 	})
 	if n.metricsListen != "" {
 		mux := http.NewServeMux()

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/fragment/transport"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -29,7 +28,7 @@ func StartServer(t testing.TB, clusterCredentials *credentials.Credentials, hand
 	logger := slog.New(slog.DiscardHandler)
 	server := &http.Server{TLSConfig: clusterCredentials.NewTLSConfig(), ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	listener := transport.Register(server, createListener(t), handler, logger)
-	go tlsrecord.ServeHTTPS(server, listener) //nolint:errcheck // It returns ErrServerClosed.
+	go server.ServeTLS(listener, "", "") //nolint:errcheck // It returns ErrServerClosed.
 	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String()
 }
