@@ -14,7 +14,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/tus"
-	"github.com/sovira/vodstore/internal/platform/tlsrecord"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
@@ -36,7 +35,7 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			return &g.secrets.Load().Certificate, nil
 		}}
-		return tlsrecord.ServeHTTPS(server, listener)
+		return server.ServeTLS(listener, "", "")
 	})
 }
 
