@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -49,6 +50,8 @@ type Job struct {
 	// UnreferencedCopies may serve as sources.
 	UnreferencedCopies     []video.Copy
 	IsUrgent, IsEndangered bool
+	// IsExpansion marks a read replica that moves to a new node. It gets the spare capacity before ordinary copies do.
+	IsExpansion bool
 	// AvoidsHome makes the target decode the fragment although its home is readable.
 	AvoidsHome bool
 	// DisplacesHome keeps the replaced home; see IsDisplacedHome.
@@ -79,6 +82,7 @@ type Config struct {
 type Mover struct {
 	config                                        Config
 	repairProgress, moveProgress, replicaProgress progressMeter
+	expansionCount                                atomic.Int32
 
 	mutex  sync.Mutex
 	active map[video.CopyKey]bool
@@ -104,6 +108,9 @@ func (m *Mover) GetReplicaProgress(pendingCount int) api.Progress {
 	return m.replicaProgress.summarize(time.Now(), pendingCount)
 }
 
+// IsExpanding reports whether read replicas are moving to new nodes. That adds capacity, so other optional copies should wait.
+func (m *Mover) IsExpanding() bool { return m.expansionCount.Load() > 0 }
+
 func (m *Mover) setActive(key video.CopyKey, isActive bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -126,6 +133,10 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 	key := job.Target.Key(job.Placement.Version)
 	m.setActive(key, true)
 	defer m.setActive(key, false)
+	if job.IsExpansion {
+		m.expansionCount.Add(1)
+		defer m.expansionCount.Add(-1)
+	}
 	progress := &m.moveProgress
 	switch job.Purpose {
 	case PurposeRepair:
@@ -183,7 +194,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.PullRequest {
 	request := &control.PullRequest{
 		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
-		Urgent: job.IsUrgent, Endangered: job.IsEndangered, PreferredDisk: job.PreferredDisk,
+		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion, PreferredDisk: job.PreferredDisk,
 	}
 	if job.AvoidsHome {
 		request.Placement.Homes[job.Target.Fragment].Node = 0

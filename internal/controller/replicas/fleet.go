@@ -19,9 +19,7 @@ const (
 	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
 	// While the space is being filled, disksPerViewedTask disks share a task for a video with views, however busy they are.
 	disksPerViewedTask = 8
-	// A move has one operation in progress, and waits for the catalog in between.
-	movesPerDisk, maxConcurrentMoves = 2, 4096
-	maxConcurrentTasks               = 512
+	maxConcurrentTasks = 512
 )
 
 // fleetSummary describes the storage nodes. The counts and the means are of those that are up.
@@ -127,8 +125,6 @@ func (f *fleetSummary) getTaskLimit(idleFraction float64) float64 {
 func (f *fleetSummary) getViewedTaskLimit() int {
 	return min(max(f.diskCount/disksPerViewedTask, 1), maxConcurrentTasks)
 }
-
-func (f *fleetSummary) getMoveLimit() int { return min(movesPerDisk*f.diskCount, maxConcurrentMoves) }
 
 // isReadable reports whether the homes can supply a replica. If not, existing ones may hold the only instance of an object.
 func isReadable(placement *video.Placement, view *health.View) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
@@ -17,7 +18,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 	defer group.Wait()
 	for ctx.Err() == nil {
 		if fleet := o.fleet.Load(); fleet.obstacle == "" && fleet.idleFraction > 0 {
-			if next, found := o.queue.startMove(fleet.getMoveLimit(), o.allowance.exceeds(moveReserve)); found {
+			if next, found := o.queue.startMove(o.getView(), o.allowance.exceeds(moveReserve)); found {
 				group.Go(func() {
 					defer o.queue.finishMove(next)
 					if err := o.runMove(ctx, next); !errors.Is(err, kv.ErrNotFound) {
@@ -52,7 +53,7 @@ func (o *Optimizer) runMove(ctx context.Context, next move) error {
 	if !next.isExpansion {
 		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(moved.nodeUsage))
 	}
-	if err := o.createReplica(ctx, &version, target, moved); err != nil {
+	if err := o.createReplica(ctx, &version, mover.Job{Target: target, IsExpansion: next.isExpansion}, moved); err != nil {
 		return err
 	}
 	return o.removeReplica(ctx, &version, next.stored, moved)

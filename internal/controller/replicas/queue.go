@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/replica"
@@ -16,8 +17,8 @@ const (
 	maxPassTasks, maxPassMoves, maxUrgentTasks = 1 << 19, 1 << 21, 1 << 14
 	// minViewedPriority is that of a video with about one counted view.
 	minViewedPriority = replica.PriorViews + 0.5
-	// moveLookahead moves are searched for one whose version and target are free.
-	moveLookahead = 256
+	// moveLookahead moves are searched for one that can start while fewer than maxConcurrentMoves are running.
+	moveLookahead, maxConcurrentMoves = 8192, 4096
 )
 
 // task names a version whose replicas may need a change. The current version is always named by a zero Version.
@@ -55,15 +56,16 @@ type taskQueue struct {
 	urgent, fromPass []task // in ascending order of priority
 	moves            []move
 	running          map[video.Reference]bool
-	// runningMoveCount of running are moves, and pullCounts divides them by target.
-	runningMoveCount int
-	pullCounts       map[video.NodeID]int
-	// isExpanding means that the last move that started is an expansion.
-	isExpanding bool
+	// runningMoveCount of running are moves. sourceCounts and targetCounts divide them by node.
+	runningMoveCount           int
+	sourceCounts, targetCounts map[video.NodeID]int
 }
 
 func newTaskQueue() *taskQueue {
-	return &taskQueue{changed: make(chan struct{}, 1), moveFinished: make(chan struct{}, 1), running: map[video.Reference]bool{}, pullCounts: map[video.NodeID]int{}}
+	return &taskQueue{
+		changed: make(chan struct{}, 1), moveFinished: make(chan struct{}, 1), running: map[video.Reference]bool{},
+		sourceCounts: map[video.NodeID]int{}, targetCounts: map[video.NodeID]int{},
+	}
 }
 
 func (q *taskQueue) update(edit func()) {
@@ -138,20 +140,23 @@ func (q *taskQueue) replaceMoves(moves []move) {
 	q.update(func() { q.moves = moves })
 }
 
-// startMove returns the first move that can start while fewer than limit are running. The caller must call finishMove.
-func (q *taskQueue) startMove(limit int, hasAllowance bool) (next move, found bool) {
+// startMove returns the first move that can start. The caller must call finishMove. A disk is the source of one
+// move at a time, which takes all of its idle time: with more, none would finish before the others.
+func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(q.moves[:min(len(q.moves), moveLookahead)], func(candidate move) bool {
-		return (hasAllowance || candidate.isExpansion) && !q.running[candidate.reference] && q.pullCounts[candidate.target] < maxPullsPerNode
+		return (hasAllowance || candidate.isExpansion) && q.sourceCounts[candidate.stored.Node] < countDisks(view.Get(candidate.stored.Node)) &&
+			q.targetCounts[candidate.target] < maxPullsPerNode && !q.running[candidate.reference]
 	})
-	if index < 0 || q.runningMoveCount >= limit {
+	if index < 0 || q.runningMoveCount >= maxConcurrentMoves {
 		return move{}, false
 	}
 	next = q.moves[index]
 	copy(q.moves[1:], q.moves[:index])
-	q.moves, q.running[next.reference], q.isExpanding = q.moves[1:], true, next.isExpansion
-	q.pullCounts[next.target]++
+	q.moves, q.running[next.reference] = q.moves[1:], true
+	q.sourceCounts[next.stored.Node]++
+	q.targetCounts[next.target]++
 	q.runningMoveCount++
 	return next, true
 }
@@ -159,17 +164,11 @@ func (q *taskQueue) startMove(limit int, hasAllowance bool) (next move, found bo
 func (q *taskQueue) finishMove(finished move) {
 	q.update(func() {
 		delete(q.running, finished.reference)
-		q.pullCounts[finished.target]--
+		q.sourceCounts[finished.stored.Node]--
+		q.targetCounts[finished.target]--
 		q.runningMoveCount--
 	})
 	loop.Signal(q.moveFinished)
-}
-
-// isRunningExpansion reports whether moves to new nodes need the idle disk time.
-func (q *taskQueue) isRunningExpansion() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.isExpanding && q.runningMoveCount > 0
 }
 
 func (q *taskQueue) countMoves() int {

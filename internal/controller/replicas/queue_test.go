@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,22 +92,22 @@ func TestViewedVideosGoFirstAndRunOnBusyDisks(t *testing.T) {
 	}
 }
 
-func TestOnlyExpansionsMoveWithoutAllowance(t *testing.T) {
-	queue := newTaskQueue()
+func TestEachSourceRunsOneMoveAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
+	queue, view := newTaskQueue(), newView(20)
 	var moves []move
-	for index := range 4 * maxPullsPerNode {
-		target := video.NodeID(1 + index/(2*maxPullsPerNode) + index%2*2)
-		moves = append(moves, move{reference: video.Reference{ID: formatVideoID(index)}, target: target, isExpansion: target < 3})
+	for index, source := range []video.NodeID{1, 1, 2, 3, 4, 5, 6, 7, 8} {
+		moves = append(moves, move{video.Reference{ID: formatVideoID(index)}, video.Copy{Node: source}, 20, source != 2})
 	}
-	queue.replaceMoves(append(moves, move{reference: video.Reference{ID: "beyond-the-pull-slots"}, target: 1, isExpansion: true}))
-	var started []move
-	for next, found := queue.startMove(100, false); found; next, found = queue.startMove(100, false) {
-		require.True(t, next.isExpansion)
-		started = append(started, next)
+	queue.replaceMoves(slices.Clone(moves))
+	startMoves := func(hasAllowance bool) (started []move) {
+		for next, found := queue.startMove(view, hasAllowance); found; next, found = queue.startMove(view, hasAllowance) {
+			started = append(started, next)
+		}
+		return started
 	}
-	require.Len(t, started, 2*maxPullsPerNode)
-	require.True(t, queue.isRunningExpansion())
-	queue.finishMove(started[0])
-	next, _ := queue.startMove(100, false)
-	require.Equal(t, "beyond-the-pull-slots", next.reference.ID)
+	require.Equal(t, slices.Concat(moves[:1], moves[3:3+maxPullsPerNode-1]), startMoves(false))
+	queue.finishMove(moves[0])
+	require.Equal(t, moves[1:2], startMoves(false))
+	queue.finishMove(moves[3])
+	require.Equal(t, moves[2:3], startMoves(true))
 }

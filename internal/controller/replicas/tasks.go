@@ -56,7 +56,7 @@ func (o *Optimizer) estimateNewViews(videoID string) float64 {
 // getTaskLimits also returns the limit on the mean number of ordinary tasks, which may be below 1.
 func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit float64) {
 	fleet, isReplacing := o.fleet.Load(), o.isReplacing()
-	if o.queue.isRunningExpansion() {
+	if o.config.Mover.IsExpanding() {
 		meanLimit = fleet.getTaskLimit(0)
 	} else if meanLimit = fleet.getTaskLimit(fleet.idleFraction); !isReplacing && !fleet.isRepairing {
 		limits.viewedCount = fleet.getViewedTaskLimit()
@@ -161,18 +161,18 @@ func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *as
 	} else if o.isFilling() && o.lastPass.Load().isUnsettled() {
 		o.allowance.chargeCost(-correctionShare * cost)
 	}
-	if err := o.createReplica(ctx, version, target, added); err != nil || !next.replaced.IsReplica() {
+	if err := o.createReplica(ctx, version, mover.Job{Target: target}, added); err != nil || !next.replaced.IsReplica() {
 		return err
 	}
 	return o.removeReplica(ctx, version, next.replaced, previous.estimateUsage(ranked, next.replaced))
 }
 
-// createReplica gives target a new ID of its kind, ends its reservation, and adds it to version.
-func (o *Optimizer) createReplica(ctx context.Context, version *assessedVersion, target video.Copy, reserved replicaUsage) error {
-	target.ID = newID(target)
-	err := o.config.Mover.CreateCopy(ctx, mover.Job{Purpose: mover.PurposeReplica, Placement: version.Placement, Target: target})
-	if o.accounts.endReservation(target.Node, reserved, err == nil); err == nil {
-		*version = version.replaceExtras(append([]video.Copy{target}, version.Extras...))
+// createReplica gives the job's target a new ID of its kind, ends its reservation, and adds it to version.
+func (o *Optimizer) createReplica(ctx context.Context, version *assessedVersion, job mover.Job, reserved replicaUsage) error {
+	job.Purpose, job.Placement, job.Target.ID = mover.PurposeReplica, version.Placement, newID(job.Target)
+	err := o.config.Mover.CreateCopy(ctx, job)
+	if o.accounts.endReservation(job.Target.Node, reserved, err == nil); err == nil {
+		*version = version.replaceExtras(append([]video.Copy{job.Target}, version.Extras...))
 	}
 	return err
 }
