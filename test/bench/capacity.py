@@ -29,6 +29,7 @@ class Row:
     name: str
     loads: list[float]
     base_port: int = 0
+    cluster_directory: pathlib.Path | None = None
     lines: list[str] = dataclasses.field(default_factory=list)
 
 
@@ -36,7 +37,7 @@ def parse_row(text: str) -> Row:
     name, _, loads = text.partition("=")
     if not (SCENARIOS / f"capacity-{name}.yaml").exists():
         raise argparse.ArgumentTypeError(f"{SCENARIOS} has no capacity-{name}.yaml")
-    return Row(name, [float(load) for load in loads.split(",")])
+    return Row(name, [float(load) for load in loads.split(",") if load])
 
 
 def run_bench(options: argparse.Namespace, row: Row, label: str, arguments: list[str]) -> dict | None:
@@ -44,7 +45,7 @@ def run_bench(options: argparse.Namespace, row: Row, label: str, arguments: list
     output = options.output_directory / f"{row.name}-{label}.json"
     output.unlink(missing_ok=True)
     command = [options.bench, "bench", SCENARIOS / f"capacity-{row.name}.yaml", "--seed", options.seed, "--base-port", row.base_port,
-               "--cluster-dir", options.cluster_directory / row.name, "--output", output]
+               "--cluster-dir", row.cluster_directory, "--output", output]
     if options.executable:
         command += ["--executable", options.executable.resolve()]
     for setting in options.set:
@@ -82,15 +83,22 @@ def run_trials(options: argparse.Namespace, row: Row) -> None:
 
 
 def run_batch(options: argparse.Namespace, rows: list[Row]) -> None:
+    directory = pathlib.Path(tempfile.mkdtemp(prefix="vodstore-capacity-", dir=options.temp_dir))
     for index, row in enumerate(rows):
-        row.base_port = options.base_port + index * PORTS_PER_ROW
-    options.cluster_directory = pathlib.Path(tempfile.mkdtemp(prefix="vodstore-capacity-", dir=options.temp_dir))
+        row.base_port, row.cluster_directory = options.base_port + index * PORTS_PER_ROW, directory / row.name
     try:
         with concurrent.futures.ThreadPoolExecutor(len(rows)) as executor:
             reports = list(executor.map(lambda row: run_bench(options, row, "set-up", SET_UP_ARGUMENTS), rows))
             list(executor.map(lambda row: run_trials(options, row), [row for row, report in zip(rows, reports) if report]))
     finally:
-        shutil.rmtree(options.cluster_directory)
+        shutil.rmtree(directory)
+
+
+def run_on_kept_cluster(options: argparse.Namespace, row: Row) -> None:
+    row.base_port, row.cluster_directory = options.base_port, options.cluster_dir
+    if not row.loads:
+        run_bench(options, row, "set-up", SET_UP_ARGUMENTS)
+    run_trials(options, row)
 
 
 def main() -> None:
@@ -104,14 +112,19 @@ def main() -> None:
     parser.add_argument("--parallel", type=int, default=5, help="rows that run at once (default: %(default)s)")
     parser.add_argument("--base-port", type=int, default=20000, help=f"each row that runs at once takes {PORTS_PER_ROW} ports (default: %(default)s)")
     parser.add_argument("--temp-dir", default="/dev/shm", help="for the clusters (default: %(default)s)")
+    parser.add_argument("--cluster-dir", type=pathlib.Path, help="run the rows in turn on this one cluster, and keep it; a ROW without loads only sets it up")
     parser.add_argument("--output-directory", type=pathlib.Path, help="for each trial's report and log (default: a new one)")
     options = parser.parse_args()
     if len({row.name for row in options.rows}) < len(options.rows):
         parser.error("a row is repeated; list all its loads at once, as in library=150,165")
     options.output_directory = options.output_directory or pathlib.Path(tempfile.mkdtemp(prefix="vodstore-capacity-reports-"))
     options.output_directory.mkdir(parents=True, exist_ok=True)
-    for first in range(0, len(options.rows), options.parallel):
-        run_batch(options, options.rows[first:first + options.parallel])
+    if options.cluster_dir:
+        for row in options.rows:
+            run_on_kept_cluster(options, row)
+    else:
+        for first in range(0, len(options.rows), options.parallel):
+            run_batch(options, options.rows[first:first + options.parallel])
     print(f"Reports: {options.output_directory}")
     print(COLUMNS.format("row", "offered", "playing", "refused", "stalled", "p99 s", "busy/most", "disk ms", "ops", "Mbit/s", "lag", "result"))
     print("\n".join(line for row in options.rows for line in row.lines))
