@@ -81,11 +81,6 @@ func (c *Collector) Run(ctx context.Context) {
 		group.Go(func() { c.runCollection(ctx, shardIndex) })
 		group.Go(func() { c.runExpiry(ctx, shardIndex) })
 		group.Go(func() { wait.Repeat(ctx, collectInterval, func() { c.finishDeletes(ctx, shardIndex) }) })
-		group.Go(func() {
-			wait.Repeat(ctx, collectInterval, func() {
-				loop.LogFailure(ctx, c.config.Logger, "appending to the change log", c.config.Catalog.AppendNewChanges(ctx, shardIndex))
-			})
-		})
 	}
 	group.Wait()
 }

@@ -2,23 +2,20 @@ package recovery
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
-// claimNoticeVersions returns the version of each due notice in the shard of id.
+// claimNoticeVersions returns the version of each notice in the shard of id.
 func (f *fixture) claimNoticeVersions(id string) (versions []video.Version) {
-	for {
-		notice, err := f.catalog.ClaimPurgeNotice(f.Context(), f.catalog.GetShardIndex(id), time.Now(), func(int) time.Duration { return time.Hour })
-		if require.NoError(f, err); notice == nil {
-			return versions
-		}
+	for _, notice := range catalogtest.ClaimNotices(f, f.catalog, f.catalog.GetShardIndex(id)) {
 		versions = append(versions, notice.Reference.Version)
 	}
+	return versions
 }
 
 func TestPublishedRemovalKeepsItsPurgeNotice(t *testing.T) {
@@ -28,6 +25,7 @@ func TestPublishedRemovalKeepsItsPurgeNotice(t *testing.T) {
 		record := f.uploadVideo("pilot", 1, 0)
 		f.catalog.SetMarkerWriter(nil) // A failed delete of v0.7.0 leaves neither markers nor a pending write.
 		f.deleteVideo("pilot")
+		require.Len(f, f.claimNoticeVersions("pilot"), 1) // It is now queued, as in v0.7.0.
 		_, err := PublishRemovals(f.Context(), f.catalog, f.pollFleet(), f.catalog.GetShardIndex("pilot"), []video.Reference{record.Reference()})
 		require.NoError(f, err)
 		f.recoverCatalog(nil)

@@ -115,8 +115,7 @@ func TestRebuildRecoversLongPatternsAndPendingNotices(t *testing.T) {
 		claimNotices := func() (ids []string) {
 			time.Sleep(time.Minute)
 			for shardIndex := range f.catalog.ShardCount() {
-				notice, err := f.catalog.ClaimPurgeNotice(f.Context(), shardIndex, time.Now(), func(int) time.Duration { return time.Hour })
-				if require.NoError(f, err); notice != nil {
+				for _, notice := range catalogtest.ClaimNotices(f, f.catalog, shardIndex) {
 					require.NoError(f, f.catalog.CompletePurgeNotice(f.Context(), notice))
 					ids = append(ids, notice.Reference.ID)
 				}

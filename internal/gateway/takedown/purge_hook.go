@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/api"
@@ -23,7 +24,7 @@ const (
 	purgeTimeout      = 10 * time.Second
 	maxRetryDelay     = 5 * time.Minute
 	// maxClaimCount bounds the notices of one shard that a gateway handles at a time.
-	maxClaimCount = 8
+	maxClaimCount = 16
 )
 
 // PurgeHook posts each takedown to a URL, at least once. The notices are in the catalog, so any
@@ -52,7 +53,13 @@ func (h *PurgeHook) Run(ctx context.Context) {
 	for shardIndex := range h.catalog.ShardCount() {
 		slots := semaphore.NewWeighted(maxClaimCount)
 		group.Go(func() {
-			wait.Repeat(ctx, purgePollInterval, func() { _ = h.catalog.StartPurgeTimers(ctx, shardIndex) }) // The next poll repeats what fails.
+			wait.Repeat(ctx, purgeTimeout, func() { h.publishPendingWrites(ctx, shardIndex) })
+		})
+		group.Go(func() {
+			wait.Repeat(ctx, purgePollInterval, func() { _ = h.catalog.AppendNewChanges(ctx, shardIndex) }) // The next poll repeats what fails.
+		})
+		group.Go(func() {
+			wait.Repeat(ctx, purgePollInterval, func() { h.claimLoggedNotices(ctx, shardIndex, slots, &group) })
 		})
 		group.Go(func() {
 			wait.Repeat(ctx, purgePollInterval, func() { h.claimDueNotices(ctx, shardIndex, slots, &group) })
@@ -65,7 +72,44 @@ func getRetryDelay(attemptCount int) time.Duration {
 	return min(time.Duration(max(attemptCount, 1))*purgeTimeout, maxRetryDelay)
 }
 
-// claimDueNotices handles each notice in a goroutine of group. It takes a slot first, so that no claim expires unused.
+// publishPendingWrites lets the writes of dead gateways enter the change log while no controller leads.
+func (h *PurgeHook) publishPendingWrites(ctx context.Context, shardIndex int) {
+	isPending, _ := h.catalog.ListPendingVideos(ctx, shardIndex) // The next poll repeats what fails.
+	var publications errgroup.Group
+	publications.SetLimit(maxClaimCount)
+	for id := range isPending {
+		publications.Go(func() error { return h.catalog.PublishPendingWrites(ctx, id) })
+	}
+	_ = publications.Wait()
+}
+
+// claimLoggedNotices is claimDueNotices for first attempts, which it takes from the change log in batches.
+func (h *PurgeHook) claimLoggedNotices(ctx context.Context, shardIndex int, slots *semaphore.Weighted, group *sync.WaitGroup) {
+	for hasMore := true; hasMore && slots.Acquire(ctx, 1) == nil; {
+		slotCount := 1
+		for slotCount < maxClaimCount && slots.TryAcquire(1) {
+			slotCount++
+		}
+		var notices []*catalog.PurgeNotice
+		notices, hasMore, _ = h.catalog.ClaimLoggedNotices(ctx, shardIndex, slotCount, getRetryDelay(1))
+		slots.Release(int64(max(0, slotCount-len(notices))))
+		for index, notice := range notices {
+			if index < slotCount || slots.Acquire(ctx, 1) == nil { // A write may have several.
+				h.startDelivery(ctx, notice, slots, group)
+			}
+		}
+	}
+}
+
+// startDelivery releases one of slots when it ends.
+func (h *PurgeHook) startDelivery(ctx context.Context, notice *catalog.PurgeNotice, slots *semaphore.Weighted, group *sync.WaitGroup) {
+	group.Go(func() {
+		defer slots.Release(1)
+		_ = h.handleNotice(ctx, notice) // After an error it becomes due again.
+	})
+}
+
+// claimDueNotices handles each queued notice in a goroutine of group. It takes a slot first, so that no claim expires unused.
 func (h *PurgeHook) claimDueNotices(ctx context.Context, shardIndex int, slots *semaphore.Weighted, group *sync.WaitGroup) {
 	for slots.Acquire(ctx, 1) == nil {
 		startedAt := h.catalog.Now()
@@ -76,10 +120,7 @@ func (h *PurgeHook) claimDueNotices(ctx context.Context, shardIndex int, slots *
 			slots.Release(1)
 			return
 		}
-		group.Go(func() {
-			defer slots.Release(1)
-			_ = h.handleNotice(ctx, notice) // After an error it becomes due again.
-		})
+		h.startDelivery(ctx, notice, slots, group)
 	}
 }
 

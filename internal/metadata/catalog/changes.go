@@ -34,7 +34,7 @@ func (c *Catalog) ListChanges(ctx context.Context, cursor string, filter changel
 
 // AppendNewChanges is changelog.AppendNewChanges. The controller calls it, so that a log without readers stays compact.
 func (c *Catalog) AppendNewChanges(ctx context.Context, shardIndex int) error {
-	return changelog.AppendNewChanges(ctx, c.Shards[shardIndex], c.Now())
+	return changelog.AppendNewChanges(ctx, c.Shards[shardIndex], c.Now)
 }
 
 // ExpireChanges deletes the shard's entries that are older than changelog.Retention, or beyond the newest maxEntryCount.

@@ -218,9 +218,6 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 	if events.RestrictionOrder > 0 {
 		prepared.operations = append(prepared.operations, putRestriction(Restriction{Reference: video.Reference{ID: s.ID}, Order: events.RestrictionOrder}))
 	}
-	for _, marker := range events.Markers {
-		addPurgeNotice(prepared, s.ID, marker.Notice)
-	}
 	return transition{next, result, prepared}, nil
 }
 

@@ -119,9 +119,6 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	if next.change == nil {
 		return nil, err
 	}
-	if d.retired != nil {
-		next.change.operations = append(next.change.operations, recordUnfinishedDelete(d.id, command.Now, d.needsNotices()))
-	}
 	if !d.isDuringRebuild {
 		return next.change, nil
 	}

@@ -30,7 +30,7 @@ func (c *Catalog) replaceDenyList(id string, list *video.DenyList, incarnation u
 			marker.Notice = videostate.NewMarkerNotice(videostate.EventFilesChanged, current, rand.Int64())
 		}
 	}
-	return addPurgeNotice(&change{operations: []clientv3.Op{putDenyList(id, list)}, markers: batch}, id, marker.Notice)
+	return &change{operations: []clientv3.Op{putDenyList(id, list)}, markers: batch}
 }
 
 // listDenyListMarkers returns none for a list that is nil or was never stored.

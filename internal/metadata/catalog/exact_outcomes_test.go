@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -121,14 +120,11 @@ func interruptAfterCommit(t *testing.T, client *catalog.Catalog, write func() er
 	require.ErrorIs(t, write(), interruption)
 }
 
-func listDueEvents(ctx context.Context, t *testing.T, client *catalog.Catalog, now time.Time) (events []string) {
-	for {
-		notice, err := client.ClaimPurgeNotice(ctx, 0, now, func(int) time.Duration { return 24 * time.Hour })
-		if require.NoError(t, err); notice == nil {
-			return events
-		}
+func listDueEvents(t *testing.T, client *catalog.Catalog) (events []string) {
+	for _, notice := range catalogtest.ClaimNotices(t, client, 0) {
 		events = append(events, notice.Event)
 	}
+	return events
 }
 
 func TestControllerStoresNoticesForAnInterruptedDelete(t *testing.T) {
@@ -144,5 +140,5 @@ func TestControllerStoresNoticesForAnInterruptedDelete(t *testing.T) {
 	leadership, err := controller.Campaign(ctx, cluster.Node{Name: "controller"})
 	require.NoError(t, err)
 	require.NoError(t, leadership.FinishDeletes(ctx, 0))
-	require.ElementsMatch(t, []string{catalog.EventVideoDeleted, catalog.EventVersionPurged}, listDueEvents(ctx, t, gateway, finishedAt))
+	require.ElementsMatch(t, []string{catalog.EventVideoDeleted, catalog.EventVersionPurged}, listDueEvents(t, gateway))
 }

@@ -6,10 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
@@ -43,14 +40,13 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	return nil
 }
 
-// ListNoticeMarkers returns, by video ID, the markers of the undelivered notices of the selected videos.
-// It scans all notices of the shard, because their keys have no video ID.
+// ListNoticeMarkers returns, by video ID, the markers of the queued notices of the selected videos, which v0.7.0
+// may have stored without any. It scans all of the shard, because their keys have no video ID.
 func (c *Catalog) ListNoticeMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool) (map[string][]video.Marker, error) {
 	byID := map[string][]video.Marker{}
-	return byID, kv.ScanValues(schema.SkipUndecodableKeys(ctx, func(*schema.DecodeError) {}), c.Shards[shardIndex], schema.PurgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
-		if id := notice.Reference.ID; isSelected(id) {
-			byID[id] = append(byID[id], notice.listMarkers(false)...)
+	return byID, c.shards[shardIndex].scanQueuedNoticeMarkers(schema.SkipUndecodableKeys(ctx, func(*schema.DecodeError) {}), func(id string, markers []video.Marker) {
+		if isSelected(id) {
+			byID[id] = append(byID[id], markers...)
 		}
-		return nil
 	})
 }

@@ -211,10 +211,9 @@ func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSele
 	if err != nil {
 		return err
 	}
-	return kv.ScanValues(ctx, shard.Shard, schema.PurgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
-		if isSelected(notice.Reference.ID) {
-			visit(notice.Reference.ID, notice.listMarkers(false))
+	return shard.scanNoticeMarkers(ctx, func(id string, markers []video.Marker) {
+		if isSelected(id) {
+			visit(id, markers)
 		}
-		return nil
 	})
 }

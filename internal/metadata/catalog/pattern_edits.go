@@ -23,6 +23,8 @@ const (
 	versionsPerGroup   = 50
 	maxVersionsPerEdit = versionsPerGroup * versionsPerGroup
 	maxBytesPerEdit    = 1400 << 10
+	// noticeBytes is the size of a purge event in the change log.
+	noticeBytes = 56
 	// maxConcurrentMarkerWrites bounds the versions of one edit whose markers are in flight.
 	maxConcurrentMarkerWrites = 8
 	// An edit starts again after a conflict until it has made minEditPassCount passes and CallTimeout has passed.
@@ -168,7 +170,7 @@ func (c *Catalog) prepareFileEdit(ctx context.Context, id string, files *FileEdi
 		writes, recordKey := c.replacePatterns(&version.stored, version.Record, version.Patterns, c.needsNotices()).operations, schema.FormatRecordKey(version.Record)
 		operations = append(operations, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)}, writes, nil))
 		batch := version.stored.newMarkerBatch(version.Record)
-		if batches, byteCount = append(batches, batch), byteCount+len(recordKey)+countOperationBytes(writes); version.Record != current {
+		if batches, byteCount = append(batches, batch), byteCount+len(recordKey)+countOperationBytes(writes)+noticeBytes; version.Record != current {
 			laterBatches = append(laterBatches, batch)
 		}
 		next.markers.Markers = append(next.markers.Markers, newPatternMarkers(version.Record.Reference(), version.stored.patterns, version.stored.order)...)
@@ -208,6 +210,7 @@ func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit
 	}
 	if next.conditions = conditions; len(next.operations) > 0 {
 		next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPublicFiles, files.Versions[0].Record, getActor(ctx), c.Now())}
+		next.changes[0].AddNotices(next.markers.Markers)
 	}
 	wasSent := false
 	err = c.updateOnce(ctx, id, &Receipt{}, func(context.Context) (*change, error) {

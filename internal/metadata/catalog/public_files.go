@@ -141,10 +141,10 @@ func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, 
 		stored.order.Notice = videostate.NewMarkerNotice(videostate.EventFilesChanged, record, stored.order.Order)
 	}
 	stored.patterns = patterns
-	return addPurgeNotice(&change{
+	return &change{
 		conditions: append(conditions, kv.HasRevision(schema.FormatVersionKey(schema.PublicPrefix, record.Reference()), stored.revision)),
 		operations: putPublicPatterns(record.Reference(), stored.patterns, stored.order),
-	}, record.ID, stored.order.Notice)
+	}
 }
 
 // newMarkerBatch includes the record, whose own marker may have failed. Without it, a rebuild would return to an earlier version and its files.

@@ -5,18 +5,21 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-// timersPerWrite keeps a transaction within etcd's 128 operations.
-const timersPerWrite = 100
+// noticesPerGroup keeps a transaction within etcd's 128 operations. Of nested transactions, etcd counts only the longest.
+const noticesPerGroup = 50
 
 // PurgeDelay is the time within which gateways apply a takedown. After an earlier purge, a cache could fill again.
 const PurgeDelay = 10 * time.Second
@@ -28,8 +31,8 @@ const (
 	EventFilesChanged  = videostate.EventFilesChanged
 )
 
-// PurgeNotice says that caches may hold content that is no longer served. It is written in the
-// transaction that makes it so.
+// PurgeNotice says that caches may hold content that is no longer served. The change log has it
+// from the transaction that makes it so (journal/purge-timers.md).
 type PurgeNotice struct {
 	Event        string
 	Reference    video.Reference // with the public version
@@ -53,13 +56,12 @@ func newPurgeNotice(id string, notice *video.MarkerNotice) *PurgeNotice {
 	return &PurgeNotice{Event: notice.Event, Reference: video.Reference{ID: id, Version: notice.PublicVersion}, MarkerID: notice.ID}
 }
 
-// addPurgeNotice extends next to store notice, unless that is nil. It is due at once, because a commit can be
-// late by any time. Its time is zero, for which a gateway of v0.7.0 starts a timer too.
-func addPurgeNotice(next *change, id string, notice *video.MarkerNotice) *change {
+// addPurgeNotice is for the writes of a rebuild, which have no entry in the change log. notice may be nil. It is due
+// at once, because a commit can be late by any time. Its time is zero, for which a gateway of v0.7.0 starts a timer too.
+func addPurgeNotice(next *change, id string, notice *video.MarkerNotice) {
 	if notice != nil {
 		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(time.UnixMilli(0)))
 	}
-	return next
 }
 
 func (n *PurgeNotice) listMarkers(isDelivered bool) []video.Marker {
@@ -105,7 +107,7 @@ func (s *shard) findPurgeNotice(ctx context.Context, keys kv.Range) (*PurgeNotic
 	}
 }
 
-// ClaimPurgeNotice returns a notice of the shard that is due at now, or nil. New ones come last. Unless the caller
+// ClaimPurgeNotice returns a queued notice of the shard that is due at now, or nil. New ones come last. Unless the caller
 // completes it or starts its timer, it is due again after getRetryDelay(AttemptCount).
 func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time.Time, getRetryDelay func(attemptCount int) time.Duration) (notice *PurgeNotice, err error) {
 	shard := c.shards[shardIndex]
@@ -130,7 +132,7 @@ func (c *Catalog) StartPurgeTimer(ctx context.Context, claimed *PurgeNotice) err
 	if err := c.PublishPendingWrites(ctx, claimed.Reference.ID); err != nil {
 		return err
 	}
-	shard, dueAt := c.shards[claimed.shardIndex], c.getPurgeDueTime()
+	shard, dueAt := c.shards[claimed.shardIndex], c.Now().Add(c.getPurgeDelay())
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		_, revision, err := shard.ReadRawValue(ctx, claimed.key)
 		if err != nil || revision == 0 {
@@ -142,38 +144,61 @@ func (c *Catalog) StartPurgeTimer(ctx context.Context, claimed *PurgeNotice) err
 	})
 }
 
-func (c *Catalog) getPurgeDueTime() time.Time { return c.Now().Add(cmp.Or(c.purgeDelay, PurgeDelay)) }
+func (c *Catalog) getPurgeDelay() time.Duration { return cmp.Or(c.purgeDelay, PurgeDelay) }
 
-// StartPurgeTimers is StartPurgeTimer for all new notices of a shard, without claims. It leaves those of pending writes to a claim.
-func (c *Catalog) StartPurgeTimers(ctx context.Context, shardIndex int) error {
-	shard := c.shards[shardIndex]
-	for start, hasMore := schema.PurgeNoticePrefix, true; hasMore; {
-		var page *clientv3.GetResponse
-		err := shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
-			if page, err = shard.Get(ctx, start, clientv3.WithRange(newNoticesEnd), clientv3.WithLimit(timersPerWrite)); err != nil || len(page.Kvs) == 0 {
-				return nil, err
-			}
-			isPending, err := c.ListPendingVideos(ctx, shardIndex)
-			next, dueAt := &change{}, c.getPurgeDueTime()
-			for _, entry := range page.Kvs {
-				if notice := (PurgeNotice{key: string(entry.Key)}); schema.DecodeValue(entry, &notice) == nil && !isPending[notice.Reference.ID] {
-					notice.IsTimerStarted = true
-					move := notice.reschedule(entry.ModRevision, dueAt) // Another gateway may move some of them first.
-					next.operations = append(next.operations, clientv3.OpTxn(move.conditions, move.operations, nil))
-				}
-			}
-			if len(next.operations) == 0 {
-				return nil, err
-			}
-			return next, err
-		})
-		if err != nil {
-			return err
-		} else if hasMore = page.More; hasMore {
-			start = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+// ClaimLoggedNotices returns the notices of up to maxWriteCount writes that have been in the shard's change log for PurgeDelay. Unless
+// the caller completes one or starts its timer, ClaimPurgeNotice returns it after retryDelay. hasMore means that another call may find more.
+func (c *Catalog) ClaimLoggedNotices(ctx context.Context, shardIndex, maxWriteCount int, retryDelay time.Duration) (notices []*PurgeNotice, hasMore bool, err error) {
+	shard, sent := c.shards[shardIndex], &change{wasRejected: true}
+	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
+		if notices, hasMore = nil, false; !sent.wasRejected { // If it was applied, the notices become due again.
+			return nil, nil
 		}
+		batch, err := changelog.ConsumerPurgeEvents.ReadBatch(ctx, shard.Shard, c.Now().Add(-c.getPurgeDelay()), maxWriteCount,
+			func(entry *videostate.Change) bool { return len(entry.Notices) > 0 })
+		if hasMore = batch.Advance != nil; !hasMore {
+			return nil, err
+		}
+		var puts []clientv3.Op
+		for _, entry := range batch.Changes {
+			for _, logged := range entry.Notices {
+				notice := newPurgeNotice(entry.ID, &logged)
+				if notice.shardIndex, notice.IsTimerStarted = shardIndex, !entry.IsUnspread; notice.IsTimerStarted {
+					notice.AttemptCount = 1
+				}
+				notices, puts = append(notices, notice), append(puts, notice.schedule(c.Now().Add(retryDelay)))
+			}
+		}
+		sent = &change{conditions: batch.Advance.Conditions, operations: batch.Advance.Operations}
+		for group := range slices.Chunk(puts, noticesPerGroup) {
+			sent.operations = append(sent.operations, clientv3.OpTxn(nil, group, nil))
+		}
+		return sent, nil
+	})
+	if err != nil {
+		return nil, false, err
 	}
-	return nil
+	return notices, hasMore, nil
+}
+
+// scanNoticeMarkers visits the marker of each undelivered notice of a shard.
+func (s *shard) scanNoticeMarkers(ctx context.Context, visit func(id string, markers []video.Marker)) error {
+	err := changelog.ConsumerPurgeEvents.ScanUnconsumed(ctx, s.Shard, func(entry *videostate.Change) {
+		for _, notice := range entry.Notices {
+			visit(entry.ID, newPurgeNotice(entry.ID, &notice).listMarkers(false))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return s.scanQueuedNoticeMarkers(ctx, visit)
+}
+
+func (s *shard) scanQueuedNoticeMarkers(ctx context.Context, visit func(id string, markers []video.Marker)) error {
+	return kv.ScanValues(ctx, s.Shard, schema.PurgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
+		visit(notice.Reference.ID, notice.listMarkers(false))
+		return nil
+	})
 }
 
 // CompletePurgeNotice removes a claimed notice.

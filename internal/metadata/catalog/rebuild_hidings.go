@@ -154,6 +154,7 @@ func (c *Catalog) addHidingToDenyList(ctx context.Context, state *VideoState, hi
 			_ = list.Hide([]string{"*"}, true) // It replaces all entries.
 		}
 		next := c.replaceDenyList(state.ID, &list, fence.Incarnation, current, hiding.NeedsNotices)
+		addPurgeNotice(next, state.ID, next.markers.Markers[0].Notice)
 		if batch, next.conditions = next.markers, stored.AreUnchanged(hidingKey, listKey); getHistory(ctx) == nil {
 			next.markers = MarkerBatch{} // No client reads the list before the rebuild ends.
 		}
@@ -176,7 +177,9 @@ func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hid
 		if err != nil || revision == 0 || current.IsApplied || slices.Equal(patterns, stored.patterns) && stored.getRevision() != 0 {
 			return nil, err
 		}
-		return c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), kv.HasRevision(key, revision)), nil
+		next := c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), kv.HasRevision(key, revision))
+		addPurgeNotice(next, record.ID, stored.order.Notice)
+		return next, nil
 	})
 	if err != nil || stored.revision == 0 {
 		return err

@@ -19,7 +19,7 @@ func TestUndecodableKeysStopNoTakedown(t *testing.T) {
 	commitNewVersion(t, client, "pilot")
 	catalogtest.PutRawValue(t, credentials, "invalid", "purge/0", "removal/x")
 	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
-	require.Equal(t, []string{catalog.EventVideoDeleted}, listDueEvents(ctx, t, client, time.Now().Add(time.Hour)))
+	require.Equal(t, []string{catalog.EventVideoDeleted}, listDueEvents(t, client))
 	_, _, err := client.ListRestrictions(ctx, 0, 1)
 	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
 

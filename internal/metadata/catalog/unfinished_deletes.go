@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"time"
 
@@ -10,9 +11,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
@@ -21,15 +25,38 @@ const (
 	maxConcurrentCompletions = 32
 )
 
-func recordUnfinishedDelete(id string, now time.Time, needsNotices bool) clientv3.Op {
-	key := schema.UnfinishedDeletePrefix + id
-	if needsNotices {
-		key += schema.NeedsNoticesSuffix
+// finishLoggedDeletes repeats the work after each delete in the shard's change log, because its gateway may have died.
+func (l *Leadership) finishLoggedDeletes(ctx context.Context, shardIndex int) error {
+	if err := l.AppendNewChanges(ctx, shardIndex); err != nil {
+		return err
 	}
-	return clientv3.OpPut(key, schema.EncodeValue(now))
+	for {
+		batch, err := changelog.ConsumerDeletes.ReadBatch(ctx, l.Shards[shardIndex], l.Now(), math.MaxInt, func(entry *videostate.Change) bool {
+			return entry.Operation == videostate.OperationDelete && entry.Version != (video.Version{})
+		})
+		if batch.Advance == nil {
+			return err
+		}
+		var completions errgroup.Group
+		completions.SetLimit(maxConcurrentCompletions)
+		for _, entry := range batch.Changes {
+			completions.Go(func() error {
+				wait.Sleep(ctx, min(unfinishedDeleteDelay, unfinishedDeleteDelay-l.Now().Sub(time.UnixMicro(entry.UnixMicro))))
+				return schema.SkipDecodeError(ctx, l.runConfirmed(ctx, entry.ID, func(ctx context.Context) error { return l.completeDelete(ctx, entry.ID, len(entry.Notices) > 0) }))
+			})
+		}
+		if err := completions.Wait(); err != nil {
+			return err
+		}
+		if err := l.ApplyFenced(ctx, shardIndex, clientv3.OpTxn(batch.Advance.Conditions, batch.Advance.Operations, nil)); err != nil {
+			return err
+		} else if len(batch.Changes) > 0 && l.Now().Sub(time.UnixMicro(batch.Changes[len(batch.Changes)-1].UnixMicro)) < 2*unfinishedDeleteDelay {
+			return nil // It has caught up, and further deletes must not delay the purges.
+		}
+	}
 }
 
-// FinishDeletes completes the shard's interrupted deletes and purges.
+// FinishDeletes completes the shard's interrupted purges and deletes, also those that v0.7.0 has queued.
 func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 	var completions errgroup.Group
 	completions.SetLimit(maxConcurrentCompletions)
@@ -58,7 +85,7 @@ func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 		})
 		return nil
 	})
-	return errors.Join(deletesErr, purgesErr, completions.Wait())
+	return errors.Join(deletesErr, purgesErr, l.finishLoggedDeletes(ctx, shardIndex), completions.Wait())
 }
 
 // purgeDeletedVersions keeps the trash, and the versions that were uploaded after the delete.

@@ -209,27 +209,26 @@ func (s *shardScan) readSegments(ctx context.Context, firstNumber, lastNumber ui
 }
 
 // decodeSegment also returns the number of the entry before the segment.
-func decodeSegment(entry *mvccpb.KeyValue) (previousNumber uint64, changes []videostate.Change, err error) {
-	var stored segment
+func decodeSegment(entry *mvccpb.KeyValue) (previousNumber uint64, stored segment, err error) {
 	lastNumber, err := strconv.ParseUint(strings.TrimPrefix(string(entry.Key), schema.LogPrefix), 16, 64)
 	if err != nil {
-		return 0, nil, schema.NewDecodeError(entry.Key, "catalog key %q: %w", err)
+		return 0, stored, schema.NewDecodeError(entry.Key, "catalog key %q: %w", err)
 	} else if schema.DecodeValue(entry, &stored) != nil {
-		return lastNumber, nil, nil // Its entries count as removed.
+		return lastNumber, segment{}, nil // Its entries count as removed.
 	}
-	return lastNumber - uint64(len(stored.Changes)), stored.Changes, nil
+	return lastNumber - uint64(len(stored.Changes)), stored, nil
 }
 
 func (s *shardScan) addSegment(entry *mvccpb.KeyValue, filter *Filter) error {
-	number, changes, err := decodeSegment(entry)
+	number, stored, err := decodeSegment(entry)
 	if err != nil {
 		return err
 	} else if number > s.number {
 		return errEntriesRemoved
 	}
-	for index := range changes {
-		if number++; number > s.number && filter.accepts(&changes[index]) {
-			s.matches = append(s.matches, numberedChange{changes[index], number})
+	for _, change := range stored.Changes {
+		if number++; number > s.number && filter.accepts(&change) {
+			s.matches = append(s.matches, numberedChange{change, number})
 		}
 	}
 	s.number = number

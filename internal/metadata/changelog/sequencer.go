@@ -32,6 +32,7 @@ const (
 
 // segment is consecutive entries of the log. Its key has the number of the last one, and the first entry of a log has 1.
 type segment struct {
+	// CreatedAt follows the publication of its writes.
 	CreatedAt time.Time           `cbor:"1,keyasint"`
 	Changes   []videostate.Change `cbor:"2,keyasint"`
 }
@@ -53,11 +54,11 @@ func parseID(entry *mvccpb.KeyValue) string {
 }
 
 // AppendNewChanges numbers the entries of all writes that were published before the call.
-func AppendNewChanges(ctx context.Context, shard *kv.Shard, now time.Time) error {
+func AppendNewChanges(ctx context.Context, shard *kv.Shard, readClock func() time.Time) error {
 	for keys := kv.GetPrefixRange(schema.NewChangePrefix); keys.Start < keys.End; {
 		var nextStart string
 		err := shard.Update(ctx, func(ctx context.Context) (next *kv.Change, err error) {
-			next, nextStart, err = prepareSegments(ctx, shard, keys, now)
+			next, nextStart, err = prepareSegments(ctx, shard, keys, readClock)
 			return next, err
 		})
 		if err != nil {
@@ -69,28 +70,39 @@ func AppendNewChanges(ctx context.Context, shard *kv.Shard, now time.Time) error
 }
 
 // prepareSegments moves the first writes of keys to the log, and returns where the remaining ones start.
-func prepareSegments(ctx context.Context, shard *kv.Shard, keys kv.Range, now time.Time) (_ *kv.Change, nextStart string, err error) {
-	// It precedes the other reads, so that its condition covers them.
-	var lastNumber uint64
-	endRevision, err := shard.ReadValue(ctx, schema.LogEndKey, &lastNumber)
-	if err != nil {
-		return nil, "", err
-	}
-	writes, nextStart, err := readPublishedWrites(ctx, shard, keys)
+func prepareSegments(ctx context.Context, shard *kv.Shard, keys kv.Range, readClock func() time.Time) (_ *kv.Change, nextStart string, err error) {
+	writes, end, nextStart, err := readNewWrites(ctx, shard, keys)
 	if err != nil || len(writes) == 0 {
 		return nil, nextStart, err
 	}
-	next, byteCount := &kv.Change{Conditions: []clientv3.Cmp{kv.HasRevision(schema.LogEndKey, endRevision)}}, 0
-	for group := range slices.Chunk(writes, writesPerSegment) {
-		if byteCount > kv.BytesPerBatch || len(next.Operations) == writesPerPage/writesPerSegment {
-			nextStart = keys.Start
-			break
-		}
+	// A write stores its pending key in its own transaction, so this later read has it until the publication.
+	results, err := shard.Read(ctx, clientv3.OpGet(schema.PendingPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()), clientv3.OpGet(schema.UnspreadPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	if err != nil {
+		return nil, "", err
+	}
+	var lastNumber uint64
+	endRevision, err := schema.DecodeOptionalValue(end, &lastNumber)
+	firstPending, firstUnspread := findFirstRevisions(results[0]), findFirstRevisions(results[1])
+	writes = slices.DeleteFunc(writes, func(write *mvccpb.KeyValue) bool {
+		revision, isPending := firstPending[parseID(write)]
+		return isPending && write.ModRevision >= revision
+	})
+	if err != nil || len(writes) == 0 {
+		return nil, nextStart, err
+	}
+	next, byteCount, now := &kv.Change{Conditions: []clientv3.Cmp{kv.HasRevision(schema.LogEndKey, endRevision)}}, 0, readClock()
+	// An empty shard may have replaced this one since the reads.
+	next.Conditions = append(next.Conditions, kv.HasRevision(string(writes[0].Key), writes[0].ModRevision))
+	for len(writes) > 0 && byteCount < kv.BytesPerBatch && len(next.Operations) < writesPerPage/writesPerSegment {
 		created, operations := segment{CreatedAt: now}, []clientv3.Op{}
-		for _, write := range group {
+		for ; len(writes) > 0 && byteCount < kv.BytesPerBatch && len(operations) < writesPerSegment; writes = writes[1:] {
+			write, id := writes[0], parseID(writes[0])
 			var changes []videostate.Change
 			if schema.DecodeValue(write, &changes) != nil { // Consumers must still learn that the video has changed.
-				changes = []videostate.Change{{ID: parseID(write), Operation: videostate.OperationUnknown, UnixMicro: now.UnixMicro()}}
+				changes = []videostate.Change{{ID: id, Operation: videostate.OperationUnknown, UnixMicro: now.UnixMicro()}}
+			}
+			for index := range changes {
+				changes[index].IsUnspread = firstUnspread[id] > 0
 			}
 			created.Changes, operations = append(created.Changes, changes...), append(operations, clientv3.OpDelete(string(write.Key)))
 			byteCount += len(write.Key) + len(write.Value)
@@ -99,44 +111,41 @@ func prepareSegments(ctx context.Context, shard *kv.Shard, keys kv.Range, now ti
 		operations = append(operations, clientv3.OpPut(formatSegmentKey(lastNumber), schema.EncodeValue(created)))
 		next.Operations = append(next.Operations, clientv3.OpTxn(nil, operations, nil))
 	}
-	// An empty shard may have replaced this one since the reads.
-	next.Conditions = append(next.Conditions, kv.HasRevision(string(writes[0].Key), writes[0].ModRevision))
+	if len(writes) > 0 {
+		nextStart = keys.Start
+	}
 	next.Operations = append(next.Operations, clientv3.OpPut(schema.LogEndKey, schema.EncodeValue(lastNumber)))
 	return next, nextStart, nil
 }
 
-// readPublishedWrites returns, in commit order, the writes of the first IDs in keys that precede their ID's pending ones.
-func readPublishedWrites(ctx context.Context, shard *kv.Shard, keys kv.Range) (writes []*mvccpb.KeyValue, nextStart string, err error) {
-	page, err := shard.Get(ctx, keys.Start, clientv3.WithRange(keys.End), clientv3.WithLimit(writesPerPage))
-	if err != nil || len(page.Kvs) == 0 {
-		return nil, keys.End, err
+// findFirstRevisions returns the lowest revision of each ID's keys.
+func findFirstRevisions(entries []*mvccpb.KeyValue) map[string]int64 {
+	revisions := map[string]int64{}
+	for _, entry := range entries {
+		id := parseID(entry)
+		revisions[id] = min(cmp.Or(revisions[id], entry.ModRevision), entry.ModRevision)
 	}
-	writes, nextStart = page.Kvs, keys.End
-	if page.More { // The keys of one ID are not in commit order, so all of them are needed.
+	return revisions
+}
+
+// readNewWrites returns, in commit order, all writes of the first IDs in keys. A condition on end, the entry of LogEndKey, covers them.
+func readNewWrites(ctx context.Context, shard *kv.Shard, keys kv.Range) (writes, end []*mvccpb.KeyValue, nextStart string, err error) {
+	response, err := shard.Txn(ctx).Then(clientv3.OpGet(schema.LogEndKey), clientv3.OpGet(keys.Start, clientv3.WithRange(keys.End), clientv3.WithLimit(writesPerPage))).Commit()
+	if err != nil {
+		return nil, nil, "", err
+	}
+	page := response.Responses[1].GetResponseRange()
+	if writes, nextStart = page.GetKvs(), keys.End; page.GetMore() { // The keys of one ID are not in commit order, so all of them are needed.
 		lastID := parseID(writes[len(writes)-1])
 		lastKeys := kv.GetPrefixRange(schema.NewChangePrefix + lastID + schema.IDSeparator)
 		results, err := shard.Read(ctx, clientv3.OpGet(lastKeys.Start, clientv3.WithRange(lastKeys.End)))
 		if err != nil {
-			return nil, "", err
+			return nil, nil, "", err
 		}
 		writes, nextStart = append(slices.DeleteFunc(writes, func(write *mvccpb.KeyValue) bool { return parseID(write) == lastID }), results[0]...), lastKeys.End
 	}
-	// A write stores its pending key in its own transaction, so a later read has it until the publication.
-	pending, err := shard.Read(ctx, clientv3.OpGet(schema.PendingPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
-	if err != nil {
-		return nil, "", err
-	}
-	firstPending := map[string]int64{}
-	for _, entry := range pending[0] {
-		id := parseID(entry)
-		firstPending[id] = min(cmp.Or(firstPending[id], entry.ModRevision), entry.ModRevision)
-	}
-	writes = slices.DeleteFunc(writes, func(write *mvccpb.KeyValue) bool {
-		revision, isPending := firstPending[parseID(write)]
-		return isPending && write.ModRevision >= revision
-	})
 	slices.SortFunc(writes, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
-	return writes, nextStart, nil
+	return writes, response.Responses[0].GetResponseRange().GetKvs(), nextStart, nil
 }
 
 // ListExpiredSegments returns the operation that deletes the segments which are older than Retention or beyond maxEntryCount, if there are any.

@@ -32,7 +32,7 @@ const (
 	// TakedownPrefix + <id> exists if a client deleted the ID during the present rebuild. Nothing is
 	// committed meanwhile, so the deletion follows every version that the rebuild can find.
 	TakedownPrefix = "takedown/"
-	// UnfinishedDeletePrefix + <id> holds the time of a delete that may not have removed the retained versions and the premiere.
+	// UnfinishedDeletePrefix + <id> holds the time of a delete of v0.7.0 that may not have removed the retained versions and the premiere.
 	UnfinishedDeletePrefix = "deleting/"
 	// NeedsNoticesSuffix follows that key if the gateway has a purge hook. No video ID matches it.
 	NeedsNoticesSuffix = "/+notices"
@@ -69,7 +69,9 @@ const (
 	// LogPrefix + <number of the last entry> holds consecutive entries of the change log, and LogEndKey the highest number. No backup has them.
 	LogPrefix = "log/"
 	LogEndKey = "c/log-end"
-	// PurgeNoticePrefix + <due time>/<random> holds a PurgeNotice until it has been delivered.
+	// LogCursorPrefix + <consumer> holds the number of the last entry that the consumer has handled.
+	LogCursorPrefix = "c/log-cursor/"
+	// PurgeNoticePrefix + <due time>/<random> holds a PurgeNotice from its first attempt until its delivery. Rebuilds and v0.7.0 store it there at once.
 	PurgeNoticePrefix = "purge/"
 	// TombstonePrefix + <version> holds the time at which a version that will never be referenced
 	// again was collected. It is the evidence for deleting its files if they reappear.

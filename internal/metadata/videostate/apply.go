@@ -18,6 +18,9 @@ func Apply(state State, command Command) (State, Result, Events, error) {
 	if err := command.Action.apply(t); err != nil {
 		return state, Result{}, Events{}, err
 	}
+	if len(t.Changes) > 0 {
+		t.Changes[0].AddNotices(t.Markers)
+	}
 	return t.State, t.Result, t.Events, nil
 }
 

@@ -2,6 +2,7 @@ package videostate
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -136,6 +137,10 @@ type Change struct {
 	// Version is the public one that the write has made current, changed or removed, or zero.
 	Version video.Version `cbor:"4,keyasint,omitzero"`
 	Actor   video.Actor   `cbor:"5,keyasint,omitzero"`
+	// Notices are the purge events of the write.
+	Notices []video.MarkerNotice `cbor:"6,keyasint,omitempty"`
+	// IsUnspread means that a marker of the video had not reached its range when the entry was appended.
+	IsUnspread bool `cbor:"7,keyasint,omitempty"`
 }
 
 // NewChange returns the entry of a write of id. record may be nil.
@@ -145,4 +150,14 @@ func NewChange(id string, operation Operation, record *video.Record, actor video
 		change.Version = record.GetPublicVersion()
 	}
 	return change
+}
+
+// AddNotices takes them from the markers of the write, in which equal ones are adjacent.
+func (c *Change) AddNotices(markers []video.Marker) {
+	for index := range markers {
+		if notice := markers[index].Notice; notice != nil {
+			c.Notices = append(c.Notices, *notice)
+		}
+	}
+	c.Notices = slices.Compact(c.Notices)
 }
