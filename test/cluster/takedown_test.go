@@ -133,7 +133,18 @@ func TestRevocation(t *testing.T) {
 // Of three gateways, the first misses a delete, the second applies it, and the third restarts after it.
 func TestTakedownOutlastsAMetadataOutage(t *testing.T) {
 	t.Parallel()
-	uninformed := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 3})
+	t.Run("erased", func(t *testing.T) { testTakedownInMetadataOutage(t, "0s", http.StatusForbidden, http.StatusNotFound) })
+	// Only a lookup can rule out an undelete.
+	t.Run("trashed", func(t *testing.T) {
+		testTakedownInMetadataOutage(t, "1h", http.StatusServiceUnavailable, http.StatusServiceUnavailable)
+	})
+}
+
+func testTakedownInMetadataOutage(t *testing.T, trashRetention string, expectedAuthorizationStatus, expectedPlaybackStatus int) {
+	t.Parallel()
+	uninformed := startHarness(t, localcluster.Config{
+		StorageNodes: 12, Gateways: 3, ExtraFlags: map[cluster.Role][]string{cluster.RoleGateway: {"--trash-retention=" + trashRetention}},
+	})
 	informed, restarted := uninformed.selectGateway(1), uninformed.selectGateway(2)
 	authorize := func(t require.TestingT, gateway harness, path string) response {
 		return gateway.get(t, "/play-authorization", "X-Original-URI", path)
@@ -166,7 +177,7 @@ func TestTakedownOutlastsAMetadataOutage(t *testing.T) {
 	}, waitTimeout, pollInterval, "a running stream continues through every gateway")
 	assert.Equal(t, http.StatusServiceUnavailable, authorize(t, restarted, restartedPath).status)
 	for _, path := range []string{uninformedPath, restartedPath} {
-		assert.Equal(t, http.StatusForbidden, authorize(t, informed, path).status)
-		assert.Equal(t, http.StatusNotFound, informed.send(t, http.MethodHead, path, nil).status)
+		assert.Equal(t, expectedAuthorizationStatus, authorize(t, informed, path).status)
+		assert.Equal(t, expectedPlaybackStatus, informed.send(t, http.MethodHead, path, nil).status)
 	}
 }

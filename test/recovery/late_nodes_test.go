@@ -110,6 +110,8 @@ func TestRebuildWaitsForLateNodesUntilTheyAreDeclaredLost(t *testing.T) {
 	f.RestartAndWait(t, late...)
 	require.Equal(t, http.StatusNotFound, f.getStatusCode(deleted.PlaybackPath))
 	f.waitUntilRecovered(0)
+	_, err = f.client.EraseVideo(ctx, deleted.ID) // The next step may destroy it, which the status would report.
+	require.NoError(t, err)
 
 	// Four homes and four other nodes never return, and there is no backup.
 	others := slices.DeleteFunc(f.ListNames("storage"), func(name string) bool { return slices.Contains(late, name) })

@@ -197,7 +197,7 @@ func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) 
 }
 
 // ResumeCommittedUpload is ResumeWrite for an upload that was committed, but whose receipt is gone. It returns
-// ErrOutcomeUnknown unless a version of id still has sourceDigest.
+// ErrOutcomeUnknown unless a version of id outside the trash still has sourceDigest.
 func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDigest [sha256.Size]byte) (*Receipt, error) {
 	receipt := &Receipt{}
 	return receipt, c.runConfirmed(ctx, id, func(ctx context.Context) error {
@@ -205,7 +205,9 @@ func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDi
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(state.Versions, func(version *VersionState) bool { return version.SHA256 == sourceDigest })
+		index := slices.IndexFunc(state.Versions, func(version *VersionState) bool {
+			return version.SHA256 == sourceDigest && version.GetCommitOrder() > state.TrashOrder
+		})
 		if index < 0 {
 			return ErrOutcomeUnknown
 		}
