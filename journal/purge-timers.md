@@ -1,5 +1,7 @@
 # When a purge event is due
 
+New events now come from the [change log](change-log.md). The timers below remain for events that a rebuild recovers and those of v0.7.0; the loop for bulk deletes is gone.
+
 ## Problem
 
 A takedown chose its notice's due time before its commit, and a commit can be late by any time. Gateways compensated by repeating events after an outage that they had seen.
