@@ -283,7 +283,7 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 			steps = append(steps, []clientv3.Op{putUsedRequest(state.ID, request)})
 		}
 	}
-	if deletions := state.Deletions.Merge(recovery.Deletions); deletions != state.Deletions {
+	if deletions := state.Merge(recovery.Deletions); deletions != state.Deletions {
 		steps = append(steps, []clientv3.Op{putDeletions(state.ID, deletions)})
 	}
 	return steps
