@@ -22,6 +22,9 @@ A gateway that reaches nobody cannot compare. The kernel of a paused or dead pee
 
 Polls of the catalog are a second apart, so in a shared outage a peer looked better for up to a second. A peer must now have an answer within 1.4 s, and a fault begins at 2.5 s. This was found by reading.
 
+The first version slept once between two probes. A process that ran for 50 ms of every 500 stayed in phase with that timer, and was never unready.
+The interval now has 8 steps, whose delays add up. That case also showed that a throttled peer looks healthy while it answers, so a shared throttling could have taken all gateways out. A peer now reports its own recent delay too.
+
 ## Result
 
 `TestCutOffGatewayIsUnready`, one run on busy cores: unready 2.5 s after the loss of all incoming packets, 2.0 s after that of the storage nodes', and 3.1 s after that of the members'.

@@ -5,6 +5,7 @@
 package readiness
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
@@ -21,6 +21,8 @@ const (
 	probedNodeCount = video.TotalFragments
 	// probeInterval follows a probe. With maxOwnDelay, which includes the wait for a processor, it finds a fault within a second.
 	probeInterval = 400 * time.Millisecond
+	// The interval is slept in steps, whose delays add up. One timer could stay in phase with the throttling of a process.
+	stepsPerProbe = 8
 	// The gap between the two delays keeps gateways of about equal speed from displacing each other.
 	maxOwnDelay, maxPeerDelay = 300 * time.Millisecond, 100 * time.Millisecond
 	// The ages differ by more than the polls' interval, so no gateway looks better for noticing an outage later.
@@ -71,13 +73,15 @@ func (c Condition) isBetterThan(other Condition) bool {
 // Monitor is safe for concurrent use.
 type Monitor struct {
 	Config
-	isReady atomic.Bool
+	isReady     atomic.Bool
+	lateAt      atomic.Pointer[time.Time]         // when a probe was last overdue by maxPeerDelay
+	extendSleep func(time.Duration) time.Duration // nil except in tests
 }
 
 // ServeProbe answers another gateway that has a fault.
 func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condition, error) {
 	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxPeerDelay))
-	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage, HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil
+	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !m.isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil
 }
 
 // Run begins when the gateway is ready, and lasts until ctx ends. A gateway without a fault calls no other.
@@ -85,19 +89,56 @@ func (m *Monitor) Run(ctx context.Context) {
 	m.isReady.Store(true)
 	defer m.isReady.Store(false)
 	var state faultState
-	for dueAt := time.Now().Add(probeInterval); wait.Sleep(ctx, time.Until(dueAt)); dueAt = time.Now().Add(probeInterval) {
-		storage := drawNodes(m.ListNodes(), probedNodeCount, func(node *cluster.Node) bool { return node.Role == cluster.RoleStorage && !node.IsLeaving() })
-		own := Condition{HasStorage: m.pingNodes(ctx, listIDs(storage), dueAt.Add(maxOwnDelay)), HasMetadata: m.HasMetadata(maxOwnPollAge)}
-		previous, hasFault := state.fault, !own.HasStorage || !own.HasMetadata
-		if state.recordProbe(hasFault); hasFault && state.needsComparison(own) {
-			comparison := make(chan Fault, 1)
-			state.comparison, state.comparedCondition, state.comparedAt = comparison, own, time.Now()
-			go func() { comparison <- m.compareWithPeers(ctx, own, storage) }()
+	for reported, stepCount, dueAt := Fault(""), 0, time.Now().Add(probeInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case state.verdict = <-state.comparison:
+			// The next probe confirms a fault, unless this process is so slow that it would come late.
+			if state.comparison = nil; state.verdict == "" || m.isLate() {
+				state.applyVerdict()
+			}
+		case <-m.after(probeInterval / stepsPerProbe):
+			stepCount++
+			delay := time.Since(dueAt) + probeInterval*time.Duration(stepsPerProbe-stepCount)/stepsPerProbe
+			if delay > maxPeerDelay {
+				m.lateAt.Store(new(time.Now()))
+			}
+			if stepCount == stepsPerProbe || delay > maxOwnDelay {
+				m.runProbe(ctx, &state, time.Now().Add(-delay))
+				stepCount, dueAt = 0, time.Now().Add(probeInterval)
+			}
 		}
-		if state.fault != previous && ctx.Err() == nil {
-			m.isReady.Store(state.fault == "")
-			m.OnChange(state.fault)
+		if state.fault != reported && ctx.Err() == nil {
+			reported = state.fault
+			m.isReady.Store(reported == "")
+			m.OnChange(reported)
 		}
+	}
+}
+
+func (m *Monitor) after(delay time.Duration) <-chan time.Time {
+	if m.extendSleep != nil {
+		delay = m.extendSleep(delay)
+	}
+	return time.After(delay)
+}
+
+// isLate reports whether this process has recently waited for a processor.
+func (m *Monitor) isLate() bool {
+	lateAt := m.lateAt.Load()
+	return lateAt != nil && time.Since(*lateAt) < recoveryDuration
+}
+
+// runProbe also starts a comparison if one is due.
+func (m *Monitor) runProbe(ctx context.Context, state *faultState, dueAt time.Time) {
+	storage := drawNodes(m.ListNodes(), probedNodeCount, func(node *cluster.Node) bool { return node.Role == cluster.RoleStorage && !node.IsLeaving() })
+	own := Condition{HasStorage: m.pingNodes(ctx, listIDs(storage), dueAt.Add(maxOwnDelay)), HasMetadata: m.HasMetadata(maxOwnPollAge)}
+	hasFailed := !own.HasStorage || !own.HasMetadata
+	if state.recordProbe(hasFailed); hasFailed && state.needsComparison(own) {
+		comparison := make(chan Fault, 1)
+		state.comparison, state.comparedCondition, state.comparedAt = comparison, own, time.Now()
+		go func() { comparison <- m.compareWithPeers(ctx, own, storage) }()
 	}
 }
 
@@ -116,20 +157,18 @@ func (s *faultState) needsComparison(own Condition) bool {
 }
 
 func (s *faultState) recordProbe(hasFailed bool) {
-	select {
-	case s.verdict = <-s.comparison:
-		s.comparison = nil
-	default:
-	}
-	switch now := time.Now(); {
-	case hasFailed:
-		if s.lastFailedAt = now; s.firstFailedAt.IsZero() {
-			s.firstFailedAt = now
-		} else if now.Sub(s.firstFailedAt) >= minFaultDuration {
-			s.fault = s.verdict
-		}
-	case now.Sub(s.lastFailedAt) >= recoveryDuration:
+	if hasFailed {
+		s.lastFailedAt = time.Now()
+		s.firstFailedAt = cmp.Or(s.firstFailedAt, s.lastFailedAt)
+		s.applyVerdict()
+	} else if time.Since(s.lastFailedAt) >= recoveryDuration {
 		*s = faultState{}
+	}
+}
+
+func (s *faultState) applyVerdict() {
+	if s.lastFailedAt.Sub(s.firstFailedAt) >= minFaultDuration {
+		s.fault = s.verdict
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 // fault is that of one gateway.
 type fault struct {
 	roundTrip                           time.Duration // to every other node
+	throttlePeriod                      time.Duration // The process runs only at the multiples of this time.
 	isDead, lacksMetadata, lacksStorage bool
 	lacksZone                           bool // a third of the storage nodes
 }
@@ -70,7 +71,11 @@ func runSite(t *testing.T, gatewayCount int, test func(*testing.T, *site)) {
 
 func (s *site) newMonitor(index int, listNodes func() []cluster.Node) *Monitor {
 	errNoAnswer := errors.New("injected failure")
-	return &Monitor{Config: Config{
+	extendSleep := func(delay time.Duration) time.Duration {
+		period := max(1, s.getFault(index).throttlePeriod)
+		return time.Until(time.Now().Add(delay + period - 1).Truncate(period))
+	}
+	return &Monitor{extendSleep: extendSleep, Config: Config{
 		Name: strconv.Itoa(index), ListNodes: listNodes,
 		HasMetadata: func(time.Duration) bool { return !s.getFault(index).lacksMetadata },
 		PingStorage: func(ctx context.Context, id video.NodeID) error {
@@ -118,6 +123,7 @@ func (s *site) requireResultsAfter(t *testing.T, delay time.Duration, expected .
 func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 	for own, expected := range map[fault]Fault{
 		cutOff: FaultIsolated, {roundTrip: 800 * time.Millisecond}: FaultStorage, {lacksStorage: true}: FaultStorage, {lacksMetadata: true}: FaultMetadata,
+		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultStorage, {throttlePeriod: 2 * time.Second}: FaultStorage,
 	} {
 		runSite(t, 3, func(t *testing.T, s *site) {
 			s.requireResultsAfter(t, time.Minute, "", "", "")
@@ -132,7 +138,8 @@ func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 }
 
 func TestSharedFaultMakesNoGatewayUnready(t *testing.T) {
-	for _, shared := range []fault{{lacksStorage: true}, {lacksMetadata: true}, {lacksStorage: true, lacksMetadata: true}, {lacksZone: true}, {roundTrip: 1500 * time.Millisecond}} {
+	for _, shared := range []fault{{lacksStorage: true}, {lacksMetadata: true}, {lacksStorage: true, lacksMetadata: true}, {lacksZone: true},
+		{roundTrip: 1500 * time.Millisecond}, {throttlePeriod: 100 * time.Millisecond}, {throttlePeriod: time.Second}} {
 		for gatewayCount := 1; gatewayCount <= 4; gatewayCount++ {
 			t.Run(fmt.Sprintf("%+v/%d", shared, gatewayCount), func(t *testing.T) {
 				runSite(t, gatewayCount, func(t *testing.T, s *site) {

@@ -55,7 +55,7 @@ func (s *Shard) readWithFallback(ctx context.Context, operations []clientv3.Op, 
 	var fallbackResult ReadResult
 	var fallbackErr error
 	majority, hasEnded, delay := &s.members.majority, make(chan struct{}), suspicionDelay
-	if majority.answeredAt.Load() != nil && !majority.hasAnswerSince(time.Now().Add(-maxPollGap)) {
+	if majority.isMonitored.Load() && !majority.hasAnswerSince(time.Now().Add(-maxPollGap)) {
 		delay = 0
 	}
 	waitContext, stopWaiting := context.WithCancel(ctx)

@@ -28,7 +28,7 @@ var errMajorityLost = errors.New("the majority is down or cut off")
 // majorityState tells an election or a slow disk, for which a call waits, from the loss of a shard's majority.
 type majorityState struct {
 	isMonitored atomic.Bool
-	answeredAt  atomic.Pointer[time.Time] // of the last call that needed a majority; nil before the first
+	answeredAt  atomic.Pointer[time.Time] // of the last call that needed a majority, or the start of the monitoring
 
 	mutex       sync.Mutex
 	suspectedAt time.Time // the first suspicion since answeredAt
@@ -66,6 +66,7 @@ func WithEarlyFailure(ctx context.Context) context.Context {
 func (s *Store) MonitorMajorities() {
 	for _, shard := range s.Shards {
 		shard.members.majority.isMonitored.Store(true)
+		shard.members.majority.answeredAt.Store(new(time.Now()))
 	}
 }
 
