@@ -84,7 +84,6 @@ type Request struct {
 	// KeepsWindow is set during Handler.Cancel if the reader will still request the following blocks.
 	KeepsWindow bool
 
-	completed  chan payload // set in place of connection for a viewer's read
 	connection *serverConnection
 	id         uint32
 	status     Status
@@ -103,7 +102,7 @@ func (r *Request) Respond(memory *buffer.Buffer) {
 
 // PrefersFile reports whether RespondFile may be used, and is cheaper than Respond.
 func (r *Request) PrefersFile() bool {
-	return r.connection != nil && r.connection.socket.plaintext && r.Length >= minFileBytes
+	return r.connection.socket.plaintext && r.Length >= minFileBytes
 }
 
 // RespondFile is Respond for a block in the page cache. It takes over one reference to the file.

@@ -34,9 +34,6 @@ const (
 
 // Serve adds the read protocol to the node's listener. Call it before n.Serve.
 func Serve(n *node.Node, handler Handler) {
-	if DirectScheme != "" && n.Role == "storage" {
-		go serveDirect(n, handler)
-	}
 	n.Listener = Register(n.Server, n.Listener, handler, n.Logger)
 }
 
@@ -245,10 +242,6 @@ func (c *serverConnection) close() {
 }
 
 func (c *serverConnection) enqueueResponse(request *Request, status Status, payload payload) {
-	if request.completed != nil {
-		request.completed <- payload
-		return
-	}
 	c.mutex.Lock()
 	if request.cancelled || c.closed {
 		request.payload = payload

@@ -2,7 +2,6 @@ package playback
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -49,16 +48,7 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForw
 	if stream == nil {
 		return err
 	}
-	err = stream.serve(guard)
-	if location, found := errors.AsType[redirection](err); found {
-		guard.Header().Set("Cache-Control", "no-store")
-		guard.Header().Set("Location", string(location))
-		guard.Header().Del("Content-Range")
-		guard.Header().Set("Content-Length", "0")
-		guard.WriteHeader(http.StatusTemporaryRedirect)
-		return nil
-	}
-	return err
+	return stream.serve(guard)
 }
 
 // routePlayback answers a start itself. For a request of a running stream it sets the headers, completes

@@ -3,32 +3,19 @@ package playback
 import (
 	"fmt"
 
-	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
-	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-// redirection is the URL to which the viewer is sent.
-type redirection string
-
-func (r redirection) Error() string { return string(r) }
-
 // loadSlice appends one slice of the resource to the body.
 func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
 	s.object, s.isPaired, s.work = getObjectKey(s.version, slice.Object), false, model.DiskWork{}
 	if slice.Offset+slice.Length > int(s.object.Length) {
 		return fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, s.object.Length)
-	}
-	if transport.DirectScheme != "" && s.resource.Kind == hls.KindSegment && len(s.resource.Slices) == 1 && slice.Length == int(s.object.Length) {
-		if location := s.server.Reader.LocateDirect(s.version.GetPlacement(), s.version.Layout, slice.Object, s.newReadPriority(slice.Object)); location != "" {
-			s.recordDelivery(slice.Object, s.work, nil)
-			return redirection(location)
-		}
 	}
 	audio, hasAudio := s.findAudioPart()
 	isAudio := hasAudio && slice.Offset >= int(audio.Offset)
