@@ -83,10 +83,11 @@ func TestCDNReducesDiskTimeButNotSpace(t *testing.T) {
 	assert.InEpsilon(t, 1.05*18e15/0.8/16e12, cached.RequiredDisks, 0.02)
 }
 
-func TestSizingCountsForwardedBytes(t *testing.T) {
+func TestForwardingTakesCPUTimeButNoFurtherGateways(t *testing.T) {
 	sticky, random := sizeFile(t, "sizing", 0, "players: [{}]"), sizeFile(t, "sizing", 0, "players: [{any_gateway: true}]")
 	assert.Zero(t, sticky.ForwardedRatio)
-	assert.InEpsilon(t, 2*sticky.RequiredGateways, random.RequiredGateways, 0.03)
+	assert.Equal(t, sticky.RequiredGateways, random.RequiredGateways)
+	assert.Greater(t, random.GatewayCores, sticky.GatewayCores)
 }
 
 func TestSizingAcceptsFortyMillionListedVideos(t *testing.T) {

@@ -18,8 +18,8 @@ const (
 	recommendedLoad, recommendedFill = 0.9, 0.8
 	// gatewayBitsPerSecond is 70% of a link of 25 Gbit/s.
 	gatewayBitsPerSecond = 17.5e9
-	// The gateways' CPU seconds for a byte that they deliver over HTTPS, and those that forwarding adds (docs/benchmarks.md).
-	deliverySeconds, forwardingSeconds = 1.8e-9, 1.9e-9
+	// The gateways' CPU seconds for a byte that they deliver over HTTPS, and those that asking a stream's owner adds (docs/benchmarks.md).
+	deliverySeconds, forwardingSeconds = 1.8e-9, 0.2e-9
 	// rebuildShare of the spare bandwidth is what a rebuild reaches between playback's operations.
 	rebuildShare = 0.3
 )
@@ -42,7 +42,8 @@ type Sizing struct {
 	DisksForViewers int     `json:"disks_for_viewers"`
 	DisksForBytes   int     `json:"disks_for_bytes"`
 	DiskBytes       float64 `json:"disk_bytes"`
-	// ForwardedRatio of the delivered bytes passes two gateways. GatewayCores is what each one uses.
+	// ForwardedRatio of the delivered bytes is requested from a gateway that has to ask the stream's owner.
+	// GatewayCores is what each one uses.
 	RequiredGateways int     `json:"required_gateways"`
 	GatewayCores     float64 `json:"gateway_cores"`
 	ForwardedRatio   float64 `json:"forwarded_ratio"`
@@ -129,12 +130,9 @@ func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample, admissi
 func (r *Sizing) sizeGateways(s *scenario.Scenario, sample *audienceSample) {
 	bytesPerSecond := r.Viewers * sample.originBytes / sample.watchSeconds / s.ByteScale
 	r.BitsPerSecond = 8 * bytesPerSecond / float64(r.Servers)
-	// A request to a random gateway is forwarded unless that gateway owns the stream. Both then send its bytes.
-	servingCount := 0.0
-	for servingCount == 0 || 8*bytesPerSecond*(1+r.ForwardedRatio) > servingCount*gatewayBitsPerSecond {
-		servingCount++
-		r.ForwardedRatio = (1 - 1/servingCount) * sample.anyGatewayBytes / max(1, sample.originBytes)
-	}
+	servingCount := max(1, math.Ceil(8*bytesPerSecond/gatewayBitsPerSecond))
+	// A request to a random gateway is forwarded unless that gateway owns the stream. Its bytes still pass only one.
+	r.ForwardedRatio = (1 - 1/servingCount) * sample.anyGatewayBytes / max(1, sample.originBytes)
 	r.RequiredGateways = 1 + int(servingCount)
 	r.GatewayCores = bytesPerSecond * (deliverySeconds + r.ForwardedRatio*forwardingSeconds) / servingCount
 }
@@ -145,7 +143,7 @@ func (r Sizing) WriteText(output io.Writer) error {
 	_, err := fmt.Fprintf(output, `Fleet:       %d servers, %d disks of %s, %.0f videos, %.0f viewers
 Capacity:    %.0f viewers, %.0f for each disk; caches serve %.0f%% of the bytes, and replicas on disks %.0f%%
 Disks:       %d required: %d for the viewers at %.0f%% load, and %d for the bytes at %.0f%% full
-Gateways:    %d of 25 Gbit/s required, each using %.1f cores; they forward %.0f%% of the bytes
+Gateways:    %d of 25 Gbit/s required, each using %.1f cores; they forward %.0f%% of the requests
 Each server: %s stored, %s of memory (%s for windows), %s of flash, %.2f Gbit/s
 Rebuild:     %.0f min for one server, under this load
 `, r.Servers, r.Disks, formatBytes(r.DiskBytes), r.Videos, r.Viewers, r.CapacityViewers, r.ViewersPerDisk, 100*r.HitRatio, 100*r.ReplicaRatio,
