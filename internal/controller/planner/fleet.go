@@ -18,6 +18,8 @@ const (
 	utilizationTimeConstantSeconds = 10
 	// Those of the backlogs that admission uses.
 	backlogTimeConstantSeconds, lastingBacklogTimeConstantSeconds = 2, 15
+	// A server below drainedUtilization hides no overload, so its past backlog is soon forgotten.
+	drainedUtilization = 0.75
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
 	idleUtilization = 0.2
 )
@@ -80,7 +82,11 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.upCount++
 			f.diskCount += max(server.Status.DiskCount, 1)
 			f.backlogs[id] += computeGain(elapsed, backlogTimeConstantSeconds) * (server.Status.BacklogSeconds - f.backlogs[id])
-			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogTimeConstantSeconds) * (f.backlogs[id] - f.lastingBacklogs[id])
+			timeConstant := float64(lastingBacklogTimeConstantSeconds)
+			if server.Status.Utilization < drainedUtilization && f.backlogs[id] < f.lastingBacklogs[id] {
+				timeConstant = backlogTimeConstantSeconds
+			}
+			f.lastingBacklogs[id] += computeGain(elapsed, timeConstant) * (f.backlogs[id] - f.lastingBacklogs[id])
 		} else {
 			f.backlogs[id] = 0
 		}

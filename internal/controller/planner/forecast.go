@@ -46,7 +46,10 @@ type chunk struct {
 func (p *Planner) forecastRate(state *videoState) float64 {
 	rate := state.present.load
 	growth := state.present.cost*state.admittedRate*p.getRefusalFactor(state) - rate/max(state.placement.Duration.Seconds(), 1)
-	return max(rate+trendSeconds*max(0, growth), lastingReadFraction*state.readRate)
+	// No copy can serve a load beyond the fleet's capacity. It appears while all viewers wait for their first
+	// reads, as after a restart, and would make every video seem hot.
+	overload := max(1, video.DataFragments*p.totals.presentLoad/max(p.fleet.totalCapacity, 1e-9))
+	return max(rate+trendSeconds*max(0, growth), lastingReadFraction*state.readRate) / overload
 }
 
 // getRefusalFactor returns attempted starts over admitted ones, if more copies could admit them.

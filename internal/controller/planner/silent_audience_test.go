@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/model/demand"
 )
 
@@ -24,8 +26,9 @@ func (s *simulation) runWithStreams(seconds int, offered arrivals) {
 }
 
 // silenceAudience returns a fleet whose viewers, who had the given load and buffer, have all been silent for 45 s.
-func silenceAudience(load float64, buffer time.Duration) (_ *simulation, silentCount int) {
+func silenceAudience(config planner.Config, load float64, buffer time.Duration) (_ *simulation, silentCount int) {
 	s := newSimulation(simulationConfig{fullPolicy, 13, 1, 30, 1800, 0.01, 0.01})
+	s.planner = planner.New(config, s.policy)
 	for s.buffer = buffer; s.getLoad() < load; {
 		s.runWithStreams(1, arrivals{load: 100})
 	}
@@ -38,7 +41,7 @@ func silenceAudience(load float64, buffer time.Duration) (_ *simulation, silentC
 
 func TestSilentAudienceKeepsTheCapacityThatItUsed(t *testing.T) {
 	for _, buffer := range []time.Duration{8 * time.Second, 16 * time.Second, 30 * time.Second} {
-		s, silentCount := silenceAudience(0.4, buffer)
+		s, silentCount := silenceAudience(configWithoutReserve, 0.4, buffer)
 		s.runWithStreams(180, arrivals{load: 100})
 		loadAfterResuming := s.getLoad() + float64(silentCount)/s.countRooflineViewers()
 		assert.Less(t, loadAfterResuming, 12.0/13, "buffer=%s", buffer)
@@ -46,8 +49,17 @@ func TestSilentAudienceKeepsTheCapacityThatItUsed(t *testing.T) {
 	}
 }
 
+func TestNextAudienceGetsTheReserveAtOnce(t *testing.T) {
+	s, silentCount := silenceAudience(planner.DefaultConfig, 0.7, viewerBuffer)
+	s.runWithStreams(30, arrivals{load: 100})
+	assert.Greater(t, float64(len(s.viewers)), 0.15*float64(silentCount))
+	assert.Equal(t, api.ResourcePausedViewers, s.plan.Admission.LimitingResource)
+	s.runWithStreams(150, arrivals{load: 100})
+	assert.Less(t, s.getLoad()+float64(silentCount)/s.countRooflineViewers(), 12.0/13, "the load if all resume")
+}
+
 func TestDepartedAudienceLeavesItsCapacityToTheNext(t *testing.T) {
-	s, _ := silenceAudience(0.8, viewerBuffer)
+	s, _ := silenceAudience(configWithoutReserve, 0.8, viewerBuffer)
 	if s.runWithStreams(60, arrivals{load: 50}); s.refusals > 0 {
 		t.Skipf("known issue known8_departed_audience: %d starts were refused at a load of %.2f", s.refusals, s.getLoad())
 	}
