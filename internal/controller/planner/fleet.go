@@ -66,6 +66,7 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 		slices.SortFunc(measured, func(a, b model.Service) int { return cmp.Compare(a.Mean(), b.Mean()) })
 		f.typical = measured[len(measured)/2]
 	}
+	operationBytes := computeMeanOperationBytes(servers)
 	for _, server := range servers {
 		service := server.Status.Service
 		if !service.IsMeasured() {
@@ -75,6 +76,10 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 		id := server.Node.ID
 		f.nodes[id], f.servers[id] = server, optimizer.Server{Service: service, Up: server.Up}
 		f.capacities[id] = f.servers[id].GetCapacity()
+		// The capacities of all servers count operations of one size. Otherwise one that has had small ones would seem fast.
+		if disk := &server.Status.Model; disk.SecondsPerByte > 0 && disk.MeanBytes > 0 {
+			f.capacities[id] *= disk.ComputeTime(1, disk.MeanBytes) / disk.ComputeTime(1, operationBytes)
+		}
 		f.totalCapacity += f.capacities[id]
 		f.unusedRatio += f.capacities[id] / max(f.totalCapacity, 1e-9) * (server.Status.UnusedRatio - f.unusedRatio)
 		f.storedBytes += server.Status.StoredBytes
@@ -91,16 +96,27 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.backlogs[id] = 0
 		}
 	}
-	f.unit = f.computeReadUnit()
+	f.unit = f.computeReadUnit(operationBytes)
+}
+
+// computeMeanOperationBytes returns the size of the mean recent operation of the servers that are up.
+func computeMeanOperationBytes(servers []Server) (meanBytes float64) {
+	var totalRate float64
+	for index := range servers {
+		if status := &servers[index].Status; servers[index].Up && status.Service.IsMeasured() && status.Model.MeanBytes > 0 {
+			totalRate += status.Service.Rate()
+			meanBytes += status.Service.Rate() / totalRate * (status.Model.MeanBytes - meanBytes)
+		}
+	}
+	return meanBytes
 }
 
 // computeReadUnit divides the time of the fleet's mean operation into positioning and transfer.
-func (f *fleet) computeReadUnit() readUnit {
-	var transferFraction, operationBytes float64
+func (f *fleet) computeReadUnit(operationBytes float64) readUnit {
+	var transferFraction float64
 	for node, capacity := range f.capacities {
 		weight, disk := capacity/max(f.totalCapacity, 1e-9), &f.nodes[node].Status.Model
-		transferFraction += weight * disk.ComputeTime(0, disk.MeanBytes) / max(disk.ComputeTime(1, disk.MeanBytes), 1e-9)
-		operationBytes += weight * disk.MeanBytes
+		transferFraction += weight * disk.ComputeTime(0, operationBytes) / max(disk.ComputeTime(1, operationBytes), 1e-9)
 	}
 	return readUnit{perOperation: (1 - transferFraction) / video.DataFragments, perByte: transferFraction / max(operationBytes, 1) / video.DataFragments}
 }

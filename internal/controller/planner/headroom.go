@@ -102,9 +102,11 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 // that limit for the cluster.
 func (p *Planner) setServerHeadrooms(headrooms []float64) (burstHeadroom float64) {
 	diskShare := min(1, p.calibration.getRatio(&p.fleet)) // The other reads hit the page cache.
+	// A start reads a manifest too, so one from a read replica counts for two operations.
+	operationShare := min(1, 2*p.videos.reads.countCopiesPerMiss()/video.DataFragments)
 	for node, capacity := range p.fleet.capacities {
 		// Whatever the forecast, each start adds a read to the backlog at once.
-		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost / diskShare
+		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost / (diskShare * operationShare)
 		burstHeadroom += burst / video.DataFragments
 		p.plan.Servers[node].Headroom = min(headrooms[node], burst)
 	}

@@ -23,8 +23,8 @@ const (
 // pausedViewers estimates the viewers who will resume. A pause and an exit are both silence. At the usual
 // rate of departures, as many viewers resume as pause, so the load includes them. All of a burst count as paused.
 type pausedViewers struct {
-	// recentRate and usualRate are moving averages of the departures per second.
-	recentRate, usualRate float64
+	// recentRate, shortTermRate and usualRate are moving averages of the departures per second.
+	recentRate, shortTermRate, usualRate float64
 	// usualCount is that of the active streams.
 	usualCount float64
 	isInBurst  bool
@@ -61,6 +61,7 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		v.viewerLoad = v.playing[0].viewerLoad
 	}
 	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
+	v.shortTermRate += computeGain(elapsed, departureLag.Seconds()/2) * (rate - v.shortTermRate)
 	expectedRate := v.getDepartureRate() * activeCount
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
 	baseRate := max(expectedRate, minDepartureRate*activeCount)
@@ -85,6 +86,14 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 
 // getDepartureRate returns the usual departures per second, for each active stream.
 func (v *pausedViewers) getDepartureRate() float64 { return max(0, v.usualRate) / max(v.usualCount, 1) }
+
+// getContinuingDepartureRate is getDepartureRate, unless fewer have left in the last seconds.
+func (v *pausedViewers) getContinuingDepartureRate() float64 {
+	if len(v.playing) == 0 {
+		return 0
+	}
+	return min(v.getDepartureRate(), max(0, min(v.usualRate, v.shortTermRate))/v.playing[len(v.playing)-1].count)
+}
 
 func (v *pausedViewers) resumeViewers(count float64, now time.Time) {
 	for count > 0 && len(v.paused) > 0 {

@@ -15,10 +15,17 @@ const (
 	viewerTimeConstantSeconds = 10
 	// dispersalSeconds is the time constant with which hit ratios fall to their lasting values.
 	dispersalSeconds = 120
+	// departureSeconds is the time constant with which early exits end once no stream starts. Most of them
+	// follow a start closely, and the other viewers may all stay.
+	departureSeconds = 30
 )
 
 // viewerProfile is a moving sum of the gateways' profiles.
-type viewerProfile model.ViewerProfile
+type viewerProfile struct {
+	model.ViewerProfile
+	// departureRate is the fraction of the viewers that leaves in each second, before their videos' ends.
+	departureRate float64
+}
 
 func (v *viewerProfile) addReports(reports []model.Demand, elapsed float64) {
 	decay := math.Exp(-elapsed / viewerTimeConstantSeconds)
@@ -40,15 +47,16 @@ func (v *viewerProfile) getUsableBuffer() float64 {
 }
 
 // computeTolerableLoad returns the highest present load, over the capacity, that the admitted viewers
-// survive if no stream starts. Their load falls as they reach their videos' ends, and each one's
+// survive if no stream starts. Their load falls as they leave or reach their videos' ends, and each one's
 // rises by the factor growth as they disperse. While it exceeds the capacity, it drains their buffers.
 // Invariant: for every time t, result * (the integral of that relative load up to t) <= t + the usable buffer.
 func (v *viewerProfile) computeTolerableLoad(growth float64) float64 {
 	var loads [len(v.RemainingCounts)]float64
-	total, survivors := sum(v.RemainingCounts[:])+1, 1.0
+	total, survivors, stayingShare := sum(v.RemainingCounts[:])+1, 1.0, 1.0
 	for class, count := range v.RemainingCounts {
-		loads[class] = survivors * (1 + (growth-1)*computeGain(model.GetRemainingLimit(class), dispersalSeconds))
+		loads[class] = survivors * stayingShare * (1 + (growth-1)*computeGain(model.GetRemainingLimit(class), dispersalSeconds))
 		survivors -= count / total
+		stayingShare = math.Exp(-v.departureRate * departureSeconds * computeGain(model.GetRemainingLimit(class), departureSeconds))
 	}
 	// Buffers are full before a later peak, so the spare capacity until then is of no use.
 	for class := len(loads) - 2; class >= 0; class-- {

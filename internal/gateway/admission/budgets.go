@@ -12,12 +12,16 @@ import (
 // reportedLimit is the highest utilization that servers may report, before the reserve for a pause.
 const reportedLimit = 0.99
 
+// maxReportedBacklog, in seconds, is above what the planner allows. It matters before a plan has seen the backlog.
+const maxReportedBacklog = 6
+
 // ServerState is what a storage node's own responses and heartbeats say about it.
 type ServerState struct {
-	Suspected     bool
-	AreDisksStuck bool
-	Utilization   float64 // recent fraction of channel time spent on foreground operations
-	Rate          float64 // operations per second that it can serve; 0 if unknown
+	Suspected      bool
+	AreDisksStuck  bool
+	Utilization    float64 // recent fraction of channel time spent on foreground operations
+	Rate           float64 // operations per second that it can serve; 0 if unknown
+	BacklogSeconds float64
 }
 
 // isStuck ignores an old report, whose utilization has been discounted: the disks may have recovered since.
@@ -33,6 +37,17 @@ func (h *homeStates) countSuspected() (count int) {
 		}
 	}
 	return count
+}
+
+// isCongested reports whether most of the servers have so much work waiting that players would abandon a further read.
+func (h *homeStates) isCongested() bool {
+	count := 0
+	for _, state := range h {
+		if state.Rate > 0 && state.BacklogSeconds > maxReportedBacklog {
+			count++
+		}
+	}
+	return 2*count > len(h)
 }
 
 // indexedPlan derives a video's budgets from a plan, or estimates them from the servers' reports.

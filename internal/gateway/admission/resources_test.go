@@ -32,6 +32,7 @@ func TestRefusalNamesTheLackingResource(t *testing.T) {
 		"reserve for the paused": {withoutHeadroom(api.ResourcePausedViewers), api.ResourcePausedViewers},
 		"full homes":             {func(f *fixture) { f.SetPlan(createPlan(1, 0)) }, api.ResourceServers},
 		"no plan":                {func(f *fixture) { f.setStates(ServerState{Rate: 100, Utilization: 1}) }, api.ResourceDisks},
+		"backlog without a plan": {func(f *fixture) { f.setStates(ServerState{Rate: 100, BacklogSeconds: 20}) }, api.ResourceDiskQueues},
 		"saturated gateway":      {func(f *fixture) { f.playViewers(400, 100, time.Minute) }, api.ResourceGatewayCPU},
 		"late beside idle disks": {(*fixture).stallViewers, api.ResourceNetwork},
 		"late with a busy home":  {func(f *fixture) { f.states[3].Utilization = 1; f.stallViewers() }, api.ResourceServers},

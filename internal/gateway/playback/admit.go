@@ -56,5 +56,8 @@ func (s *Server) SampleBacklog(ctx context.Context) {
 
 func (s *Server) getServerState(id video.NodeID) admission.ServerState {
 	state := s.Reader.GetServerState(id)
-	return admission.ServerState{Suspected: state.Suspected, AreDisksStuck: state.AreDisksStuck, Utilization: state.Utilization, Rate: state.Rate}
+	return admission.ServerState{
+		Suspected: state.Suspected, AreDisksStuck: state.AreDisksStuck, Utilization: state.Utilization, Rate: state.Rate,
+		BacklogSeconds: state.BacklogSeconds - time.Since(state.ReportedAt).Seconds(),
+	}
 }
