@@ -84,3 +84,13 @@ The levers are untested suggestions, in the order to try them.
 | `no-history`, `cdn-origin` | Replicas serve only 60 to 68%, and memory nothing. | Free space, which needs no popularity. It was not measured here. |
 | `generations` | The slowest disks are 0.81 to 0.95 busy, and the fastest 0.74 to 0.84. | Free space, placed by speed. |
 | `full-disks` | Space. | The reserve, and the 5% that stay unused. |
+
+## Imbalance was not the limit
+
+Wrong guess, in the table above: that reads should leave a busy disk earlier. With 140 viewers of mixed bitrates, a disk's load has a standard deviation of 10% whatever the placement, and it moves within a minute.
+The build of that table, without admission, played **173.7** viewers for each disk on seed 9201, with every disk 98 to 99% busy, no stall, and a p99 start of 0.49 s. Only 0.6% of the segments avoided
+a replica. Back-pressure levels the disks once it matters, and any earlier use of fragments only costs disk time. The refusals came from admission's limit for each server.
+
+## A cheaper set-up
+
+Uploads took 13 of the set-up's 50 core-minutes, with a flat profile. The rest was 8 requests for each scaled object of a replica. Reading small objects in batches raised that from about 1 to 9 MB/s for each core.

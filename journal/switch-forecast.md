@@ -38,3 +38,17 @@ The length follows from dynamic programming over the next 128 blocks, which also
 | Audio inside each rung's replica | 0.7 ms in the library, 1.6 on clips | A format change. Assigned memory already takes the most read audio. |
 | Interrupting a window whose viewer has left | Under 0.1 ms | A queued one is already cancelled, and a running one lasts 0.1 s. |
 | Slower filling of long buffers | Up to 3.4 ms | Real players take it for a slow link, and lower their rung. |
+
+## Trials
+
+`capacity-clips`, seed 9201, 143 playing viewers for each disk, no admission, 75 s on 8 cores. Each ran once, on a copy of one cluster, in the order first, third, second.
+
+| Build | Disk ms | Operations | Bytes read for each delivered | Hedges | Busy | p99 start |
+| --- | --- | --- | --- | --- | --- | --- |
+| None of the changes | 25.5 | 1.01 | 1.18 | 0.082 | 0.91 | 0.55 s |
+| Manifests without a header read, and hedges after 700 ms instead of 300 | 24.3 | 0.86 | 1.19 | 0.022 | 0.87 | 0.52 s |
+| **Also the forecast** | **22.0** | 0.88 | 0.96 | 0.050 | 0.78 | 0.50 s |
+
+By their counts, the manifests saved 0.09 operations a segment and the hedges 0.06. The hedges return in the last row because the disks are no longer saturated.
+
+**The manifest's length** could also be in the record, which needs a format change in three roles, or in the file's name, which v0.7.0 would ignore. An extended attribute needs neither, and the scrub adds it to older files.

@@ -78,3 +78,15 @@ The sampled catalog cannot show that order: all of its videos have about the sam
 One sync of the reservation took over 30 s on ext4, and the watchdog declared the disk hung.
 
 **Not built: moving the fragments of a filled disk.** It would rewrite durable data for speed, and the freed space can be captured only by briefly allocating all that is free. Draining the node has the same result.
+
+## Trials
+
+`capacity-zones`, seed 9201, without admission, 75 s on 8 cores, once each. The first row is from [the baselines](capacity-baselines.md), with admission and at a lower load, so about 0.7 ms of its difference is seek order.
+
+| Build | Playing | Disk ms | Busy | Fitted rate |
+| --- | --- | --- | --- | --- |
+| Replicas after the fragments | 157 | 21.4 | 0.84 | |
+| Only the arena added | 199 | 19.5 | 0.97 | 225 to 247 MB/s |
+| Also assigned memory of 24 GB, alternate replicas and [the other changes](switch-forecast.md) | 248 | 15.6 | 0.97 | 218 to 248 MB/s |
+
+A first trial of the second row at 205 collapsed in its warm-up, with a scheduling lag of up to 0.6 s on an overloaded machine, and is discarded.
