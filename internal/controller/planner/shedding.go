@@ -49,7 +49,7 @@ type shedding struct {
 // planShedding sets the Shedding of the plan and of the statistics.
 func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
 	s, status := &p.shedding, &p.statistics.Shedding
-	if status.Reserve = p.config.AdmissionReserve; !p.policy.Shedding {
+	if status.Reserve = p.computeUnshedReserve(); !p.policy.Shedding {
 		return
 	}
 	s.addReports(reports, p.videos.readRate, elapsed)
@@ -69,15 +69,12 @@ func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
 
 	computeLoadShare := func(byteCount float64) float64 { return p.fleet.unit.perByte * byteCount / (s.readCount + 1) }
 	status.AdaptiveShare, status.SheddableShare = lowerBound, lowerBound*min(1, computeLoadShare(s.ladders.SheddableBytes))
-	reserve := max(minReserveShare*p.config.AdmissionReserve, p.config.AdmissionReserve-creditedShare*status.SheddableShare)
+	reserve := max(minReserveShare*status.Reserve, status.Reserve-creditedShare*status.SheddableShare)
 	// The bitrate that players have given up returns, so it leaves no room for more viewers.
 	returningBytes := s.ladders.DiskBytes * max(0, s.MeanBitrate/max(s.ladders.GetMeanBitrate(), 1)-1)
 	s.returningShare = max(computeLoadShare(returningBytes), s.returningShare*math.Exp(-elapsed/bitrateTimeConstantSeconds))
 	status.Reserve = reserve + (1-reserve)*s.returningShare/(1+s.returningShare)
 }
-
-// computeReserve returns the fraction of its limit that admission keeps free. It requires planShedding.
-func (p *Planner) computeReserve() float64 { return p.statistics.Shedding.Reserve }
 
 // measureCongestion returns the servers' mean backlog over that of an overload, and their idle time. One
 // server's congestion counts up to 2.
