@@ -21,12 +21,14 @@ const (
 	minAdaptiveShare = 0.2
 	// The reserve falls by creditedShare of the sheddable load, because switches cost disk time too. minReserveShare
 	// of it remains for the time in which players react.
-	creditedShare, minReserveShare = 0.5, 0.25
+	creditedShare, minReserveShare = 0.35, 0.25
 
+	// deferralCongestion is below targetCongestion, because deferring costs no bitrate.
+	deferralCongestion = 0.6
 	// The level rises above targetCongestion, at once by proportionalGain and then by 1 in riseSeconds, for an excess
 	// of 1. Below it the level falls by 1 in fallSeconds, and in idleFallSeconds for idle disks.
-	targetCongestion, proportionalGain        = 0.6, 0.3
-	riseSeconds, fallSeconds, idleFallSeconds = 25, 35, 10
+	targetCongestion, proportionalGain        = 0.9, 0.3
+	riseSeconds, fallSeconds, idleFallSeconds = 20, 35, 10
 	// From limitLevel to 1, the limit falls from maxBitrateFactor to minBitrateFactor times the mean bitrate.
 	limitLevel, maxBitrateFactor, minBitrateFactor = 0.1, 2.5, 0.25
 
@@ -56,7 +58,7 @@ func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
 	congestion, idleShare := p.measureCongestion()
 	level := s.updateLevel(congestion, idleShare, elapsed)
 	lowerBound, upperBound := estimateAdaptiveShare(s.Probes, s.Controls)
-	status.DefersFilling = level > 0
+	status.DefersFilling = level > 0 || congestion > deferralCongestion
 	if level > limitLevel && upperBound >= minAdaptiveShare {
 		s.IsLowered = true
 		status.MaxBitrate = s.MeanBitrate * maxBitrateFactor * math.Pow(minBitrateFactor/maxBitrateFactor, (level-limitLevel)/(1-limitLevel))
