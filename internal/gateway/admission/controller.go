@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -46,7 +47,8 @@ type Config struct {
 
 // Controller spends this gateway's share of the plan's budgets. It is safe for concurrent use.
 type Controller struct {
-	config Config
+	config          Config
+	maxWindowLength atomic.Int64 // the last result of recovery
 
 	// mutex guards the following fields, so that a start is checked and debited in one step. It is taken
 	// before the mutex of config.Tracker.
@@ -61,6 +63,7 @@ type Controller struct {
 	// offeredSincePlan the sum that it does not include yet.
 	offeredLoad, offeredSincePlan float64
 	gatewayLimit                  gatewayLimit
+	recovery                      recovery
 }
 
 // NewController returns a Controller without a plan.
@@ -130,6 +133,7 @@ func (c *Controller) decide(placement *video.Placement, draw float64) (lacking a
 		}
 	}
 	c.config.Tracker.RecordStart(placement)
+	c.recovery.startedRate += demand.EstimateViewerRate(placement)
 	return ""
 }
 

@@ -66,5 +66,7 @@ func (c *Controller) IsSaturated() bool {
 func (c *Controller) RecordBacklog(waitingCount int, wakeupDelay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.gatewayLimit.addSample(waitingCount, wakeupDelay, c.config.Tracker.GetRequestRates().Delivered, c.config.Now())
+	rates, now := c.config.Tracker.GetRequestRates(), c.config.Now()
+	c.gatewayLimit.addSample(waitingCount, wakeupDelay, rates.Delivered, now)
+	c.maxWindowLength.Store(int64(c.recovery.addSample(rates, now)))
 }
