@@ -30,8 +30,8 @@ type recovery struct {
 // addSample returns the most segments that a new window may have, or 0 without a limit.
 func (r *recovery) addSample(rates demand.RequestRates, now time.Time) int {
 	r.startedRate -= r.startedRate / startTimeConstant
-	// A viewer who is starting counts in Committed twice: as admitted, and as waiting for the first segment.
-	if stalledRate := rates.Committed - rates.Playing - 2*r.startedRate; stalledRate > max(rates.Playing, minWaitingViewers/video.SegmentSeconds) {
+	// A viewer who is starting counts in Committed twice: as admitted, and as waiting. The third covers the decay.
+	if stalledRate := rates.Committed - rates.Playing - 3*r.startedRate; stalledRate > max(rates.Playing, minWaitingViewers/video.SegmentSeconds) {
 		r.stalledAt = now
 	}
 	if age := now.Sub(r.stalledAt); age < (lastWindowLength-firstWindowLength+1)*windowGrowthInterval {
