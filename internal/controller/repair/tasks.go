@@ -17,7 +17,12 @@ func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
 	classes, limiter := newPriorityClasses(), taskLimiter{}
 	limit := limiter.update(r.config.Fleet.GetView(), 0)
 	for ctx.Err() == nil {
-		next := r.queue.pop(func(level priority) bool { return classes.countTasksFrom(level.getClass()) < limit })
+		next := r.queue.pop(func(level priority) bool {
+			if level == priorityRebalance && r.config.Mover.IsExpanding() { // Moves of replicas give new servers their load much sooner.
+				return classes.countTasksFrom(classRebalance) < max(1, limit/16)
+			}
+			return classes.countTasksFrom(level.getClass()) < limit
+		})
 		if next == nil {
 			limit = limiter.update(r.config.Fleet.GetView(), classes.countTasksFrom(classRebalance))
 			select {
