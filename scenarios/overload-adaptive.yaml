@@ -22,7 +22,7 @@ load_changes:
   - {at: 0s, factor: 10}
 faults:
   - {name: paused, at: 1m, action: pause, target: one-per-set}
-  - {name: slow, at: 150s, duration: 3m, action: slow, target: storage, count: 13, factor: 1.5}
+  - {name: slow, at: 150s, duration: 3m, action: slow, target: storage, count: 12, factor: 1.5}
 windows:
   - {name: full, at: 1m, duration: 90s}
   - {name: restored, at: 450s}

@@ -62,7 +62,7 @@ func (s *simulation) selectServers(fault scenario.Fault) []*server {
 		}
 		return scenario.SelectOnePerSet(sortFastestFirst(s.servers), sets)
 	}
-	candidates := slices.Clone(s.servers)
+	candidates := slices.DeleteFunc(slices.Clone(s.servers), func(other *server) bool { return other.isSilentFor(0, s.Now()) })
 	s.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	if source := s.workload.FindTargetVideo(fault.Target); source != nil {
 		candidates = sortFastestFirst(s.listHomes(source))
