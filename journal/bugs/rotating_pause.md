@@ -28,3 +28,7 @@ The margin is about a tenth: 670 viewers still stall for 4 to 6%. With pauses of
 
 **What failed** Waiting up to 5 s for the paused holder (`7244f1c`) passed with pauses of 4 s, and seemed worse with 15 s. Leaving queued windows out of the memory budget gave
 no consistent gain, and was worse in the simulator. Never replacing overdue requests gave none either. Without a reserve, the first two changes do not prevent the collapse, and with pauses of 4 s they may deepen it.
+
+**Recurred** in the simulator, where the test had passed by its seed: 3 of 12 seeds stalled for 2 to 12%, at two commits. On 13 disks with windows of 70 s, the repeated reads add about 18%, and their duplicates
+in memory shorten all windows. Together that exceeds the reserve. Without late hedges 12 of 36 seeds stalled, and with replacements of at most 4 blocks 3 of 6.
+The reserve now grows with the paused share times the length of the fragments' windows, up to 0.26. None of 24 seeds then reached 1% (the worst 0.93%), and that fleet admits 3.5% fewer viewers. The constant is fitted to pauses of 15 s.

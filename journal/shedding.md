@@ -1,0 +1,53 @@
+# The reserve in bitrate
+
+**Problem.** Admission left 20% of its limit free, and viewers still stalled once their cost rose by well over 25%. Adaptive players can give up
+most of the transfer time instead. [docs/shedding.md](../docs/shedding.md) describes the result.
+
+Figures are simulated unless they say otherwise: `overload-adaptive.yaml` on disks of a third of the speed, one seed each. The runs are chaotic, so differences under a factor of 2 in stalls are noise.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to pace | Trickle the body: each paced viewer holds a segment in memory. Delay the header: dash.js subtracts latency. Withhold the last byte. | **The last byte.** It needs no memory, and a progressive player has its data early. |
+| Who decides | Each gateway from its latencies; the controller | **The controller.** Admission must know what is shed, and probes of all gateways add up. Gateways echo its state, so a failover loses no evidence. |
+| Evidence | Observed switches; `User-Agent`; probes | **Probes with controls.** The generator's fixed players switch too: 13% go down within 32 s, and 60% in `overload-frequent-switches`. |
+| Lower rungs for new starts | Omit them from the playlist | **Not built.** Starts are refused while load is shed, and an omitted rung cannot be restored. |
+
+## What each part gains
+
+Every read takes 1.5 times as long, with one server paused at the admission limit.
+
+| Variant | Viewers before | Stall ratio | Lost bitrate |
+| --- | --- | --- | --- |
+| No shedding | 413 | 14.9% | 17% |
+| No shedding, reserve 0.05 | 476 | 30.9% | 30% |
+| First version | 438 | 0.40% | 30% |
+| The same without deferral | 438 | 2.0% | 30% |
+| The same without short windows for a rung that is being left | 456 | 2.4% | 37% |
+| Also pacing short buffers that are within the limit | 451 | 0.03% | 42% |
+| Final, three seeds | 433-437 | 0.03-0.10% | 31-32% |
+
+## Wrong guesses
+
+- **Pacing only buffers over 12 s.** Drained players then saw a fast link and switched up again. Pacing at the excluded bitrate is faster than playback, so it is safe for any buffer.
+- **One limit for all streams.** Shaka players switched together, 160 up and 120 down in alternate 10 s, and each switch reads a new window. Limits now differ by up to 1.4 either way.
+- **Pacing at exactly the bitrate.** It drains nothing, but dash.js kept its rung, because each slow read replaced a hold with latency.
+- **Shedding from a queue of 1.5 s, with half of the sheddable load credited.** A pause at the limit then cost 1 to 15% of the bitrate, and 20% on real processes. From 2.25 s and with 35% it costs 0.5 to 2%, and 3% fewer viewers are admitted.
+- **Trusting the inferred buffer.** A player at 1.1 times the speed looks steady while the estimate drifts without bound. `TestNoSignalStallsAPlayerThatIgnoresIt` found two such stalls.
+
+## Deferral is no reserve for fixed players
+
+Players fetch 1.33 segments for each played one. Under overload, however, their buffers stop growing by themselves.
+
+| Fixed players | Without | With |
+| --- | --- | --- |
+| Deferring buffers over 30 s under overload; five times the seeks | 0.37% stalls | 0.17% |
+| The same; ten times the seeks | 14.4% | 13.9% |
+| Also slow filling from 12 s after a seek; ladders; single files | 15.1%; 9.1% | 10.0%; 8.8% |
+| Deferring whenever the disks are busy (`0460b067`, removed): segments for each played; busy time, two seeds | 1.33; 0.81, 0.78 | 1.25; 0.79, 0.77 |
+
+The last gains about 2%, where 11% were expected: without CMCD a filling player cannot be told from one at twice the speed, and read-ahead wastes what the player no longer does.
+It would also take buffers from viewers who are at no risk. With a reserve of 0.05, fixed players stalled for 12% at five times the seeks, so theirs stays 0.2.
+
+With ten times the seeks, adaptive players stall for 6% instead of 22%. The rest is positioning, which no rung saves.
