@@ -30,7 +30,7 @@ type Sequence struct {
 	IsTentative bool
 	// Switches is set for a rung of a ladder.
 	Switches selection.SwitchForecast `cbor:",omitzero"`
-	// MaxLength, unless 0, is the most objects that a new window has, because the player is being moved to another rung.
+	// MaxLength, unless 0, is the most objects that a new window has, as when the player is being moved to another rung.
 	MaxLength int `cbor:",omitzero"`
 }
 
