@@ -46,3 +46,12 @@ One number in the record bounds the restored links. If another video had the ID 
 | --- | --- |
 | `videostate`: 500 seeded histories with clocks that are off by an hour | Passed at once |
 | Model: 252 random schedules with the trash, undeletes, erasures and withdrawals | Passed at once |
+| Model: four deliberate bugs in the rebuild, the restore and the log | Each fails its saved schedule |
+| 1,000 videos deleted, the catalog and 4 storage nodes lost, a rebuild, a bulk undelete | All identical; one run |
+
+## What the existing tests found
+
+Both bugs came from code that knew only permanent removals.
+
+- A gateway that had seen the move to the trash still relayed the stream to its owner, which had missed it and served for up to 8 s. A gateway that knows of any restriction of the ID now looks it up first.
+- A resumed tus upload without a receipt succeeded if any version had its digest, also one in the trash.
