@@ -56,7 +56,7 @@ Each byte also enters and leaves a gateway twice. The ways to pay less avoid the
 - A gateway serves a segment that its own cache has had 4 requests for, so crowds are not forwarded.
 - nginx hashes the video ID and two characters that it chooses at the start and finds again in the token. They are constant, unless a dry-run `limit_req` finds the video hot.
   A cookie would not pass a CDN, and the client address is the CDN's.
-- Not built: the owner could answer with the window's nodes, offsets and checksum, and let the sender read the bytes. That would remove the hop for the reads within a window. The sender would need
+- Built later, as [delegated reads](delegated-reads.md): the owner could answer with the window's nodes, offsets and checksum, and let the sender read the bytes. That would remove the hop for the reads within a window. The sender would need
   enough of the manifest for hedges and replicas, and a second call to return what it learned.
 - Not built: relaying through a small buffer saves one pass through main memory, but a slow viewer would hold a connection to the owner, and a failure would truncate the response.
 
