@@ -70,6 +70,8 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 			return true, nil // A lookup decides about a pending removal.
 		} else if err != nil {
 			return false, err
+		} else if s.Versions.Takedowns.CheckMarkers(claims.Reference, 0) != nil {
+			return true, nil // The video has been in the trash or restricted, and a lookup tells whether it still is.
 		}
 	} else if s.isCachedForCrowd(version, resourcePath) {
 		return true, nil
