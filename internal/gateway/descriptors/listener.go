@@ -1,0 +1,102 @@
+package descriptors
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// Connections are accepted until maxOpenShare of the limit is in use, and in any case until they take minConnectionShare.
+	maxOpenShare, minConnectionShare = 0.9, 0.1
+	// minIdleDuration protects a connection whose request has not been read yet.
+	minIdleDuration = time.Second
+	retryInterval   = 10 * time.Millisecond
+)
+
+// limitedListener counts the connections of one http.Server.
+type limitedListener struct {
+	net.Listener
+	ctx context.Context
+
+	mutex    sync.Mutex
+	maxCount int
+	// connections has each open connection, with its element of idle or nil.
+	connections map[net.Conn]*list.Element
+	idle        list.List // of idleConnection, the oldest first
+}
+
+type idleConnection struct {
+	net.Conn
+	since time.Time
+}
+
+// LimitConnections sets server.ConnState, and returns the listener that server must serve until ctx ends. Near the limit
+// on open files, that closes the connection which has been idle for longest, or else leaves new ones in the kernel's queue.
+func LimitConnections(ctx context.Context, server *http.Server, listener net.Listener) net.Listener {
+	return limitConnections(ctx, server, listener, GetUsage)
+}
+
+func limitConnections(ctx context.Context, server *http.Server, listener net.Listener, getUsage func() Usage) net.Listener {
+	l := &limitedListener{Listener: listener, ctx: ctx, connections: map[net.Conn]*list.Element{}}
+	server.ConnState = l.recordState
+	go wait.Repeat(ctx, SampleInterval, func() { l.updateMaxCount(getUsage) })
+	return l
+}
+
+func (l *limitedListener) updateMaxCount(getUsage func() Usage) {
+	l.mutex.Lock()
+	connectionCount := len(l.connections)
+	l.mutex.Unlock()
+	usage := getUsage() // Connections that are accepted meanwhile lower maxCount until the next sample.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	otherCount := max(0, usage.OpenCount-connectionCount)
+	l.maxCount = max(int(maxOpenShare*float64(usage.Limit))-otherCount, int(minConnectionShare*float64(usage.Limit)))
+}
+
+func (l *limitedListener) recordState(connection net.Conn, state http.ConnState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	element, isOpen := l.connections[connection]
+	if element != nil {
+		l.idle.Remove(element)
+	}
+	switch {
+	case state == http.StateNew || isOpen && state == http.StateIdle:
+		l.connections[connection] = l.idle.PushBack(idleConnection{connection, time.Now()})
+	case isOpen && state == http.StateActive:
+		l.connections[connection] = nil
+	default:
+		delete(l.connections, connection)
+	}
+}
+
+// Accept implements net.Listener. The server reports each connection as new before it calls Accept again.
+func (l *limitedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	for err == nil && !l.closeExcessConnections() && wait.Sleep(l.ctx, retryInterval) {
+	}
+	return connection, err
+}
+
+// closeExcessConnections reports whether another connection fits.
+func (l *limitedListener) closeExcessConnections() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.connections) >= l.maxCount {
+		oldest := l.idle.Front()
+		if oldest == nil || time.Since(oldest.Value.(idleConnection).since) < minIdleDuration {
+			return false
+		}
+		connection := l.idle.Remove(oldest).(idleConnection).Conn
+		delete(l.connections, connection)
+		go connection.Close() // With TLS, it writes an alert.
+	}
+	return true
+}

@@ -1,0 +1,99 @@
+package descriptors
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// pipeListener accepts the connections of dial.
+type pipeListener chan net.Conn
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+func (l pipeListener) Close() error   { close(l); return nil }
+func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l pipeListener) dial() net.Conn {
+	client, server := net.Pipe()
+	l <- server
+	return client
+}
+
+// startServer allows 2 connections. A request for /blocked ends when released is closed.
+func startServer(t *testing.T, released chan struct{}) pipeListener {
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/blocked" {
+			<-released
+		}
+	})}
+	ctx, cancel := context.WithCancel(t.Context())
+	listener := make(pipeListener, 10)
+	limited := limitConnections(ctx, server, listener, func() Usage { return Usage{OpenCount: 20, Limit: 20} })
+	go func() { _ = server.Serve(limited) }()
+	t.Cleanup(func() { cancel(); server.Close() })
+	synctest.Wait()
+	return listener
+}
+
+func sendRequest(t *testing.T, connection net.Conn, path string) {
+	_, err := io.WriteString(connection, "GET "+path+" HTTP/1.1\r\nHost: gateway\r\n\r\n")
+	require.NoError(t, err)
+}
+
+func requireResponse(t *testing.T, connection net.Conn) {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+}
+
+func TestNewConnectionReplacesTheOneThatHasBeenIdleForLongest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startServer(t, nil)
+		reused, unused := listener.dial(), listener.dial()
+		time.Sleep(minIdleDuration)
+		sendRequest(t, reused, "/")
+		requireResponse(t, reused)
+		startedAt := time.Now()
+		for _, connection := range []net.Conn{listener.dial(), reused} {
+			sendRequest(t, connection, "/")
+			requireResponse(t, connection)
+		}
+		require.Zero(t, time.Since(startedAt))
+		_ = unused.SetReadDeadline(time.Now().Add(time.Second)) // It fails on a closed pipe.
+		_, err := unused.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	})
+}
+
+func TestNewConnectionWaitsWhileAllOthersHaveRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		released := make(chan struct{})
+		listener := startServer(t, released)
+		active := []net.Conn{listener.dial(), listener.dial()}
+		for _, connection := range active {
+			sendRequest(t, connection, "/blocked")
+		}
+		waiting, startedAt := listener.dial(), time.Now()
+		time.AfterFunc(time.Minute, func() { close(released) })
+		go func() {
+			for _, connection := range active {
+				requireResponse(t, connection)
+			}
+		}()
+		sendRequest(t, waiting, "/")
+		requireResponse(t, waiting)
+		require.InDelta(t, time.Minute+minIdleDuration, time.Since(startedAt), float64(2*retryInterval))
+	})
+}
