@@ -133,6 +133,9 @@ func (p *planningLoop) applyProposal(ctx context.Context, proposal planner.Propo
 	case planner.AddExtra:
 		return p.mover.CreateCopy(ctx, job)
 	}
+	if p.mover.IsExpanding() { // Moving read replicas relieves the same disks for less. The planner proposes the move again.
+		return nil
+	}
 	job.Purpose = mover.PurposeOptimizer
 	return p.repairer.MoveHome(ctx, job)
 }
