@@ -11,6 +11,7 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/sovira/vodstore/internal/gateway/console"
+	"github.com/sovira/vodstore/internal/gateway/descriptors"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/tus"
@@ -28,6 +29,7 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 	// The deadline of a stream has no effect while its connection is blocked.
 	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: time.Minute}
 	server.ConnContext = response.AddConnection
+	listener = descriptors.LimitConnections(ctx, server, listener)
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {
 			return server.Serve(listener)
