@@ -31,6 +31,7 @@ func (s *streamRequest) describeSequence(index int) fetch.Sequence {
 	if s.version.Layout.Manifest.Package != nil {
 		s.adaptToPackage(&sequence, index)
 	}
+	sequence.MaxLength = s.server.admission.LimitWindowLength(sequence.MaxLength)
 	return sequence
 }
 
@@ -45,7 +46,7 @@ func (s *streamRequest) adaptToPackage(sequence *fetch.Sequence, index int) {
 	}
 	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) && isLadderRung(s.version.Layout.Manifest, index)
 	if isSegment {
-		sequence.Switches, sequence.MaxLength = s.forecastSwitches(sequence.ReaderID, index), s.server.admission.LimitWindowLength(s.timing.signal.MaxWindowLength)
+		sequence.Switches, sequence.MaxLength = s.forecastSwitches(sequence.ReaderID, index), s.timing.signal.MaxWindowLength
 	}
 }
 
