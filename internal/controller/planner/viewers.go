@@ -25,6 +25,8 @@ type viewerProfile struct {
 	model.ViewerProfile
 	// departureRate is the fraction of the viewers that leaves in each second, before their videos' ends.
 	departureRate float64
+	// windowSeconds is the mean duration of the media that one operation reads.
+	windowSeconds float64
 }
 
 func (v *viewerProfile) addReports(reports []model.Demand, elapsed float64) {
@@ -52,10 +54,13 @@ func (v *viewerProfile) getUsableBuffer() float64 {
 // Invariant: for every time t, result * (the integral of that relative load up to t) <= t + the usable buffer.
 func (v *viewerProfile) computeTolerableLoad(growth float64) float64 {
 	var loads [len(v.RemainingCounts)]float64
-	total, survivors, stayingShare := sum(v.RemainingCounts[:])+1, 1.0, 1.0
+	// Each early exit leaves a buffer and half a window unplayed. They count in the present load, and need no further read.
+	unplayedSeconds := v.getUsableBuffer()/usableBufferFraction + v.windowSeconds/2
+	total, survivors, stayingShare := sum(v.RemainingCounts[:])+1, 1/(1+v.departureRate*unplayedSeconds), 1.0
+	classShare := survivors / total
 	for class, count := range v.RemainingCounts {
 		loads[class] = survivors * stayingShare * (1 + (growth-1)*computeGain(model.GetRemainingLimit(class), dispersalSeconds))
-		survivors -= count / total
+		survivors -= count * classShare
 		stayingShare = math.Exp(-v.departureRate * departureSeconds * computeGain(model.GetRemainingLimit(class), departureSeconds))
 	}
 	// Buffers are full before a later peak, so the spare capacity until then is of no use.
