@@ -22,6 +22,10 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [replica-metadata](replica-metadata.md): Read replicas and view counts in the catalog.
 - [cooperative-cache](cooperative-cache.md): One cache out of all gateways, and its removal.
 - [audio-retention](audio-retention.md): Reading a segment once for its video and audio.
+- [assigned-memory](assigned-memory.md): Memory and flash assigned by view counts.
+- [alternate-replicas](alternate-replicas.md): A second replica of the most read ranges.
+- [replica-build-order](replica-build-order.md): Getting the most valuable replicas first.
+- [switch-forecast](switch-forecast.md): Windows that end where players switch.
 
 ## Scheduling and admission
 
@@ -38,6 +42,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [outage-relief](outage-relief.md): Four dead servers on a small fleet.
 - [capacity-prediction](capacity-prediction.md): `vodstore plan`.
 - [mechanism-gains](mechanism-gains.md): What each mechanism gains by itself.
+- [shedding](shedding.md): Holding the reserve in bitrate.
+- [warm-standby](warm-standby.md): A standby that repeats the leader's planning.
 
 ## Durability and repair
 
@@ -69,6 +75,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [catalog-scans](catalog-scans.md): Scanning 40 million records. *Superseded for repairs by node-index.*
 - [catalog-tail-latency](catalog-tail-latency.md): Lookups at 40 million records. *Partly superseded by catalog-without-tricks.*
 - [catalog-read-stalls](catalog-read-stalls.md): Traces of slow lookups. *Superseded by catalog-without-tricks.*
+- [starts-without-majority](starts-without-majority.md): Proving a minority's record current.
+- [change-log](change-log.md): The log of all writes.
 
 ## Uploads and versions
 
@@ -81,6 +89,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [import-plan](import-plan.md): Plans, origins, and refusing ambiguous titles.
 - [replaced-versions](replaced-versions.md): How long a replaced version is kept.
 - [accidental-replacement](accidental-replacement.md): Conditional writes and rollback.
+- [trash](trash.md): The trash, and the state machine of a video.
+- [export](export.md): Plain files in S3.
 
 ## Media
 
@@ -107,6 +117,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [declared-input](declared-input.md): Refusing input that an operation does not declare.
 - [insecure-defaults](insecure-defaults.md): Open metrics, unlimited file links and the scopes of tokens.
 - [unreferenced-files](unreferenced-files.md): Hiding a package's private files.
+- [availability](availability.md): Publishing and withdrawing at a time.
 
 ## Network, CPU and memory
 
@@ -122,6 +133,10 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [gateway-collapse](gateway-collapse.md): Handshakes that kept a gateway overloaded, and the queue that the runtime hides.
 - [gateway-budget](gateway-budget.md): One memory budget, flow control for reads, and HTTP/2.
 - [download-memory](download-memory.md): Slow downloads that block nobody.
+- [delegated-reads](delegated-reads.md): The viewer's gateway reads the bytes that a stream's owner selects.
+- [direct-delivery](direct-delivery.md): Redirecting viewers to a replica's node, and why the tier stays.
+- [tls-records](tls-records.md): The roofline of crypto/tls, and a faster record layer that was removed.
+- [readiness](readiness.md): When a gateway is unready.
 
 ## Testing and measuring
 
@@ -144,3 +159,4 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [component-timings](component-timings.md): Timings of procedures, clients and components.
 - [figures-v0.4.0](figures-v0.4.0.md): The measurements of v0.4.0. *Superseded by the [current figures](../docs/benchmarks.md).*
 - [baseline](baseline.md): The measurements of v0.1.0. *Superseded likewise.*
+- [package-splits](package-splits.md): Splitting the catalog, the gateway and the commands.

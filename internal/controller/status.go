@@ -42,6 +42,7 @@ func (l *leader) getStatus() *api.Status {
 		Time: now, Controller: l.name, Policy: l.settings.Policy.Name,
 		Storage:    api.StorageStatus{NodeCount: len(view.Registered), UpCount: view.UpCount},
 		Playback:   l.playback.summarize(now),
+		Shedding:   l.getSheddingStatus(),
 		Durability: l.repairer.GetDurability(),
 		Replicas:   l.replicas.GetStatus(),
 		Garbage:    l.collector.GetStatus(),

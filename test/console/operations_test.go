@@ -23,6 +23,8 @@ func TestConsoleOperatesAZonedFleet(t *testing.T) {
 	process.Arguments = append(process.Arguments, "--data-dir", secondDisk)
 	zones := f.cluster.AssignZones(t, 3)
 	require.NoError(t, f.client.DeleteVideo(t.Context(), "demo"))
+	_, err := f.client.EraseVideo(t.Context(), "demo") // A video in the trash would lack fragments too.
+	require.NoError(t, err)
 	f.uploadSynthetic(t, "pilot")
 	browser := f.openConsole(t, f.cluster.Gateways[0])
 	browser.Do(chromedp.Click(`//a[.="Fleet"]`))
