@@ -63,6 +63,8 @@ type StreamCounts struct {
 	// NetDepartures counts those that stopped before their videos' ends, because their viewers have paused or
 	// left, minus those that began without a start, after a pause or on another gateway.
 	NetDepartures int
+	// Exits counts those of the departures whose players have closed their connections, and so have not paused.
+	Exits int `cbor:",omitempty"`
 }
 
 // ViewerProfile describes the viewers that caused the reads of all videos.

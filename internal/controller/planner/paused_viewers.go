@@ -20,11 +20,13 @@ const (
 	departureTimeConstantSeconds  = 60
 )
 
-// pausedViewers estimates the viewers who will resume. A pause and an exit are both silence. At the usual
+// pausedViewers estimates the viewers who will resume. A pause and most exits are both silence. At the usual
 // rate of departures, as many viewers resume as pause, so the load includes them. All of a burst count as paused.
 type pausedViewers struct {
-	// recentRate, shortTermRate and usualRate are moving averages of the departures per second.
-	recentRate, shortTermRate, usualRate float64
+	// recentRate and usualRate are moving averages of the departures per second that may be pauses.
+	recentRate, usualRate float64
+	// usualExitRate is that of the other departures, and shortTermRate that of all.
+	usualExitRate, shortTermRate float64
 	// usualCount is that of the active streams.
 	usualCount float64
 	isInBurst  bool
@@ -42,14 +44,15 @@ type viewerGroup struct {
 
 // update takes the latest report of each gateway, and those that are new. viewerLoad is the load of the mean viewer.
 func (v *pausedViewers) update(latest []receivedReport, received []model.Demand, now time.Time, elapsed, viewerLoad float64) {
-	var rate, activeCount float64
+	var rate, exitRate, activeCount float64
 	for i := range latest {
 		activeCount += float64(latest[i].Streams.Active)
 	}
 	for i := range received {
 		// The viewers of a gateway that was silent have gone to others.
 		if received[i].Interval <= reportTimeout {
-			rate += float64(received[i].Streams.NetDepartures) / elapsed
+			rate += float64(received[i].Streams.NetDepartures-received[i].Streams.Exits) / elapsed
+			exitRate += float64(received[i].Streams.Exits) / elapsed
 		}
 	}
 	// Silent viewers have left the traffic by the time of their departures, and their windows later than their
@@ -61,8 +64,8 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		v.viewerLoad = v.playing[0].viewerLoad
 	}
 	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
-	v.shortTermRate += computeGain(elapsed, departureLag.Seconds()/2) * (rate - v.shortTermRate)
-	expectedRate := v.getDepartureRate() * activeCount
+	v.shortTermRate += computeGain(elapsed, departureLag.Seconds()/2) * (rate + exitRate - v.shortTermRate)
+	expectedRate := max(0, v.usualRate) / max(v.usualCount, 1) * activeCount
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
 	baseRate := max(expectedRate, minDepartureRate*activeCount)
 	burstRate := burstFactor*baseRate + 4*math.Sqrt((baseRate+0.1)/(2*rateTimeConstantSeconds))
@@ -78,6 +81,7 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	}
 	gain := computeGain(elapsed, departureTimeConstantSeconds)
 	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
+	v.usualExitRate += gain * (min(exitRate, burstRate+burstFactor*v.usualExitRate) - v.usualExitRate)
 	v.usualCount += gain * (activeCount - v.usualCount)
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
 	v.playing = slices.DeleteFunc(v.playing, hasExpired)
@@ -85,14 +89,16 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 }
 
 // getDepartureRate returns the usual departures per second, for each active stream.
-func (v *pausedViewers) getDepartureRate() float64 { return max(0, v.usualRate) / max(v.usualCount, 1) }
+func (v *pausedViewers) getDepartureRate() float64 {
+	return max(0, v.usualRate+v.usualExitRate) / max(v.usualCount, 1)
+}
 
 // getContinuingDepartureRate is getDepartureRate, unless fewer have left in the last seconds.
 func (v *pausedViewers) getContinuingDepartureRate() float64 {
 	if len(v.playing) == 0 {
 		return 0
 	}
-	return min(v.getDepartureRate(), max(0, min(v.usualRate, v.shortTermRate))/v.playing[len(v.playing)-1].count)
+	return min(v.getDepartureRate(), max(0, min(v.usualRate+v.usualExitRate, v.shortTermRate))/v.playing[len(v.playing)-1].count)
 }
 
 func (v *pausedViewers) resumeViewers(count float64, now time.Time) {

@@ -8,14 +8,17 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const maxReportedStartups = 256
 
-// reportBuilder collects what the controller's next poll returns. mutex guards its fields.
+// reportBuilder collects what the controller's next poll returns. mutex guards the fields after it.
 type reportBuilder struct {
+	exits          admission.ExitCounter // has its own mutex
 	mutex          sync.Mutex
 	startupSeconds []float32
 	shortages      map[api.Resource]int
@@ -29,6 +32,10 @@ func (s *Server) FillReport(report *control.GatewayReport) {
 	report.Demand, counters.Viewers = s.demand.TakeReport(), s.countViewers()
 	report.Demand.Shedding = s.shedder.TakeReport()
 	report.Demand.CacheBytes = s.Cache.GetCapacity()
+	// Near its limit on open files, the gateway itself closes idle connections.
+	if exitCount := s.report.exits.TakeCount(time.Now()); !s.lacksDescriptors.Load() {
+		report.Demand.Streams.Exits = exitCount
+	}
 	counters.IsSaturated = s.admission.IsSaturated()
 	s.report.mutex.Lock()
 	defer s.report.mutex.Unlock()
@@ -37,6 +44,12 @@ func (s *Server) FillReport(report *control.GatewayReport) {
 	counters.LateSeconds, counters.MediaSeconds = takeIncrease(s.metrics.lateSeconds), takeIncrease(s.metrics.mediaSeconds)
 	counters.StartupSeconds, s.report.startupSeconds = s.report.startupSeconds, nil
 	counters.Shortages, s.report.shortages = s.report.shortages, nil
+}
+
+// watchConnection notes the connection on which a segment is requested.
+func (s *streamRequest) watchConnection() {
+	remaining := s.version.GetPlacement().Duration - s.resource.Start - s.resource.Duration
+	s.server.report.exits.RecordRequest(s.streamID, response.GetConnection(s.request.Context()), s.resource.Duration, remaining, s.arrivedAt)
 }
 
 // recordShortage counts a start that has failed for the lack of a resource.

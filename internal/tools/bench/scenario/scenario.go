@@ -212,6 +212,9 @@ type Player struct {
 	NoCMCD      bool          `yaml:"no_cmcd"`
 	// AnyGateway sends each request to a random gateway, as a per-request load balancer does.
 	AnyGateway bool `yaml:"any_gateway"`
+	// OwnConnections gives each viewer connections of its own, which it closes when it leaves. Otherwise all
+	// viewers share theirs, as behind a proxy.
+	OwnConnections bool `yaml:"own_connections"`
 	// SeparateAudio requests every segment twice, the second time AudioDelay later, like a player
 	// whose audio and video renditions are slices of one stored object.
 	SeparateAudio bool          `yaml:"separate_audio"`
