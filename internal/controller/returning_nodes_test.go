@@ -26,7 +26,7 @@ func TestVideoIsNotCountedAsUnreadableAfterItsRetiredNodesReturn(t *testing.T) {
 		durability := term.getStatus().Durability
 		require.False(t, durability.Stale)
 		require.Equal(t, 1, durability.UnreadableVideos)
-		require.GreaterOrEqual(t, int(c.countScannedRecords()), 2, "records read by the audit and by the recount that it requests")
+		require.GreaterOrEqual(t, c.countScannedRecords(), 2, "records read by the audit and by the recount that it requests")
 	})
 
 	for _, node := range c.nodes[:retiredCount] {

@@ -141,9 +141,10 @@ func pauseNextWrite(loseCatalog func(client, step)) func(client, step) {
 	return func(c client, current step) {
 		c.duringPause = func() {
 			c.logEvent("the gateway is paused")
-			if current.number%3 == 1 {
+			switch current.number % 3 {
+			case 1:
 				c.checkAllAnswers(current.number / 3)
-			} else if current.number%3 == 2 {
+			case 2:
 				c.readChangeLog()
 			}
 			loseCatalog(c, current)
