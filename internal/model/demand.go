@@ -27,6 +27,8 @@ type ReadProfile struct {
 	WindowWeight float64
 	// DiskReplicas is the part of the disk work that read replicas caused.
 	DiskReplicas Traffic
+	// DiskAlternatives is the part of DiskReplicas that another replica could have served.
+	DiskAlternatives Traffic
 	// FlashReplicaObjects counts the objects that read replicas served from flash.
 	FlashReplicaObjects float64
 	// These count the objects after their videos' first eighth that were read from flash and from disks.
@@ -37,6 +39,7 @@ type ReadProfile struct {
 func (p *ReadProfile) Add(other ReadProfile, factor float64) {
 	p.WindowWeight += factor * other.WindowWeight
 	p.DiskReplicas.Add(other.DiskReplicas, float32(factor))
+	p.DiskAlternatives.Add(other.DiskAlternatives, float32(factor))
 	p.FlashReplicaObjects += factor * other.FlashReplicaObjects
 	p.LaterFlashObjects += factor * other.LaterFlashObjects
 	p.LaterMisses += factor * other.LaterMisses
@@ -51,6 +54,9 @@ func (p *ReadProfile) AddWork(work DiskWork, position float64) {
 	if work.IsReplica {
 		p.DiskReplicas.Add(traffic, 1)
 		p.FlashReplicaObjects += flashObjects
+	}
+	if work.HasAlternative {
+		p.DiskAlternatives.Add(traffic, 1)
 	}
 	if position > 1.0/8 {
 		p.LaterFlashObjects, p.LaterMisses = p.LaterFlashObjects+flashObjects, p.LaterMisses+float64(traffic.Misses)
@@ -138,6 +144,8 @@ type DiskWork struct {
 	WindowLength int
 	// IsReplica means that a read replica served the objects.
 	IsReplica bool
+	// HasAlternative means that another replica has the objects too.
+	HasAlternative bool
 	// FlashShare is the fraction of the copies that were read from flash.
 	FlashShare float64
 }
