@@ -19,7 +19,7 @@ const (
 	// gatewayBitsPerSecond is 70% of a link of 25 Gbit/s.
 	gatewayBitsPerSecond = 17.5e9
 	// The gateways' CPU seconds for a byte that they deliver over HTTPS, and those that asking a stream's owner adds (docs/benchmarks.md).
-	deliverySeconds, forwardingSeconds = 1.8e-9, 0.2e-9
+	deliverySeconds, forwardingSeconds = 1.8e-9, 0.4e-9
 	// rebuildShare of the spare bandwidth is what a rebuild reaches between playback's operations.
 	rebuildShare = 0.3
 )
