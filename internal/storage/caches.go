@@ -18,8 +18,9 @@ const cachePurgeInterval = time.Minute
 // memoryCache is the assignableCache in the memory that windows leave free.
 type memoryCache struct{ *rangecache.Memory }
 
+// takeAssignableBytes lets the node's own cache grow while it is full of demand that the view counts do not show yet.
 func (m memoryCache) takeAssignableBytes() int64 {
-	return int64(replica.AssignedMemoryFraction * float64(m.TakeLowestLimit()))
+	return int64(replica.AssignedMemoryFraction*float64(m.TakeLowestLimit())) - m.SumHotBytes()
 }
 
 func (m memoryCache) canStore(int64) bool { return true }

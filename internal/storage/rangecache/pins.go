@@ -102,3 +102,23 @@ func (p *policy[Value]) IsPinned(key video.CopyKey, offset int64) bool {
 	defer p.mutex.Unlock()
 	return p.pins.protects(newExtent(key, offset, 1))
 }
+
+// SumHotBytes returns the size of the pieces outside the pins that are requested far more than the least valuable pins are.
+func (p *policy[Value]) SumHotBytes() (byteCount int64) {
+	const minRequests, minFactor, marginalPinDivisor = 8, 4, 10
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	marginalPins, countSum := p.pins.ranked[len(p.pins.ranked)*(marginalPinDivisor-1)/marginalPinDivisor:], 0
+	for _, pin := range marginalPins {
+		countSum += p.getCount(granuleKey{pin.key, pin.start / p.granuleBytes})
+	}
+	minCount := max(minRequests*requestCount, minFactor*countSum/max(len(marginalPins), 1))
+	for _, cached := range p.list {
+		for _, held := range cached.pieces {
+			if !p.pins.protects(held.extent) && p.getCount(cached.granuleKey) >= minCount {
+				byteCount += p.computeCharge(held.extent)
+			}
+		}
+	}
+	return byteCount
+}

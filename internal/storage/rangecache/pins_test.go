@@ -85,3 +85,22 @@ func TestRandomPinsAndLimitsKeepTheAccounts(t *testing.T) {
 	cache.SetLimit(0)
 	require.Equal(t, []int{0, 0, 0}, []int{int(cache.usedBytes), len(cache.list), len(cache.granules)})
 }
+
+func TestOnlyFarMoreRequestedRangesCountAsHot(t *testing.T) {
+	const rangeBytes = pinTestBytes / 8
+	cache := NewMemory(pinTestBytes)
+	requestRange := func(requested video.ByteRange, count int) {
+		for range count {
+			cache.Record(requested.Key, 0, rangeBytes)
+		}
+		cache.offerRange(requested)
+	}
+	pin := newPin(1, 0, rangeBytes)
+	cache.PinRanges([]video.ByteRange{pin}, pinTestBytes)
+	requestRange(newPin(2, 0, rangeBytes), 3)
+	requestRange(newPin(3, 0, rangeBytes), 12)
+	requestRange(newPin(4, 0, rangeBytes), 40)
+	require.EqualValues(t, 2*rangeBytes, cache.SumHotBytes(), "beside a pin without requests")
+	requestRange(pin, 6)
+	require.EqualValues(t, rangeBytes, cache.SumHotBytes())
+}
