@@ -24,3 +24,10 @@ func TestHitsAtTheBeginningsOfVideosCountOnlyAsFarAsTheyLast(t *testing.T) {
 	require.InDelta(t, laterHitRatio, forecastHitRatio(9e6, 1e6), 0.02, "a surge")
 	require.Zero(t, forecastHitRatio(1e6, 0), "nobody is past a beginning")
 }
+
+func TestReadsWithAnotherReplicaAddNoLoadInAPause(t *testing.T) {
+	reads := model.Traffic{Misses: 1e6, Operations: 1e6}
+	profile := readProfile{ReadProfile: model.ReadProfile{DiskReplicas: reads}, delivered: reads}
+	profile.DiskAlternatives.Add(reads, 0.75)
+	require.InDelta(t, 0.25*(fallbackFactor-1), profile.computeFallbackGrowth(readUnit{perOperation: 1}), 0.001)
+}

@@ -64,10 +64,11 @@ func (r *readProfile) computeFlashHitRatio() float64 {
 	return (r.LaterFlashObjects + earlyWeight*earlyHits) / (laterCount + earlyWeight*(earlyHits+earlyMisses) + priorMisses)
 }
 
-// computeFallbackGrowth returns the load that losing all read replicas would add, as a fraction of the present one.
+// computeFallbackGrowth returns the load that losing a share of the read replicas would add, for each unit of that
+// share and as a fraction of the present load. Reads that have another replica cost no more.
 func (r *readProfile) computeFallbackGrowth(unit readUnit) float64 {
 	replicaLoad, totalLoad := unit.countReads(r.DiskReplicas), unit.countReads(r.delivered)
-	addedLoad := (fallbackFactor - 1) * replicaLoad
+	addedLoad := (fallbackFactor - 1) * max(0, replicaLoad-unit.countReads(r.DiskAlternatives))
 	missCost := (totalLoad + addedLoad) / (float64(r.delivered.Misses) + 1)
 	return (addedLoad + r.FlashReplicaObjects*missCost) / (totalLoad + 1)
 }
