@@ -83,9 +83,11 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	playingUsage, reserveFactor := p.statistics.AdmissionUsage*(1+playingReserve/presentLoad), 1+reserve/presentLoad
 	p.statistics.AdmissionUsage *= reserveFactor
 	lastingHeadroom := max(0, clusterHeadroom-reserve)
+	// The averages of a new planner have few samples, and an admission on their error is irrevocable.
+	confidentHeadroom := lastingHeadroom * min(1, p.videos.age/rateTimeConstantSeconds)
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
-		Budget:             model.StartBudget{Headroom: min(lastingHeadroom, burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		Budget:             model.StartBudget{Headroom: min(confidentHeadroom, burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
 		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
 		RequestUtilization: min(playingUsage, 1) / p.totals.requestRate,
 		LastingHeadroom:    lastingHeadroom,
