@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -60,6 +61,20 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 			require.Equal(t, fmt.Sprintf("bytes 7-%d/%d", segmentBytes-1, segmentBytes), received.header.Get("Content-Range"))
 		})
 		require.Equal(t, segmentBytes-7, increase["delegated_bytes_total"])
+	})
+
+	t.Run("the owner reloads a placement in which the sender finds a missing copy", func(t *testing.T) {
+		content := generateContent(4, segmentCount*segmentBytes)
+		record := owner.upload(t, "damaged", content)
+		paths := owner.startStream(t, record)
+		for fragment := range video.ParityFragments {
+			require.NoError(t, os.Truncate(owner.findFragmentFile(t, record, fragment), 0))
+		}
+		lookupCount := owner.readCounter(t, "catalog_lookups_total")
+		for index, segmentPath := range paths {
+			require.True(t, bytes.Equal(content[index*segmentBytes:][:segmentBytes], selectSender(index).get(t, segmentPath).body))
+		}
+		require.Greater(t, owner.readCounter(t, "catalog_lookups_total"), lookupCount)
 	})
 
 	t.Run("a crowd shares the cache of the gateway that it reaches", func(t *testing.T) {

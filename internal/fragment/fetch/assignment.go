@@ -37,6 +37,8 @@ type Assignment struct {
 type AssignmentResult struct {
 	Work   model.DiskWork
 	Window *PortableWindow
+	// HasFoundBadCopy means that a copy has turned out to be missing or corrupt, so the placement may be outdated.
+	HasFoundBadCopy bool `cbor:",omitempty"`
 }
 
 // PortableWindow is a knownWindow between two processes.
@@ -158,7 +160,21 @@ func (r *Reader) ReadAssignment(ctx context.Context, assignment *Assignment, rec
 	source := &assignedPlacement{cancel: cancel}
 	source.ID, source.Version, source.Homes, source.Extras = assignment.VideoID, assignment.Version, assignment.Homes, assignment.Extras
 	priority := Priority{Deadline: receivedAt.Add(assignment.Slack), Source: source, Sequence: assignment.Sequence, Work: &result.Work}
+	badCopyCount := r.countBadCopies(&source.Placement)
 	object, err := r.startBlockOperation(&source.Placement, layout, assignment.ObjectIndex, priority).readObject(ctx, assignment.Object)
 	result.Window = layout.exportWindow(assignment.Sequence.ReaderID, assignment.ObjectIndex)
+	result.HasFoundBadCopy = r.countBadCopies(&source.Placement) > badCopyCount
 	return object, result, err
+}
+
+func (r *Reader) countBadCopies(placement *video.Placement) (count int) {
+	now := time.Now()
+	for _, copies := range [...][]video.Copy{placement.Homes[:], placement.Extras} {
+		for _, stored := range copies {
+			if r.badCopies.contains(placement.Version, stored, now) {
+				count++
+			}
+		}
+	}
+	return count
 }

@@ -1,6 +1,8 @@
 package playback
 
 import (
+	"math"
+
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
@@ -54,6 +56,9 @@ func (s *streamRequest) delegateSlice(delegate *forwarding.Delegate, slice manif
 		Offset:     slice.Offset, Length: slice.Length, ReturnedOffset: int(returned.Offset), ReturnedLength: int(returned.Length),
 	})
 	layout.ImportWindow(priority.Sequence.ReaderID, result.Window)
+	if result.HasFoundBadCopy {
+		s.server.Versions.MarkStale(s.object.Version, math.MaxUint64)
+	}
 	if s.work = result.Work; err != nil {
 		return nil, err
 	}
