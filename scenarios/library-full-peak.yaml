@@ -3,8 +3,9 @@
 # cached, which saves disk time that a real library would spend.
 extends: library-flash.yaml
 viewers: 350000
-duration: 5m
-cluster: {gateways: 100}
+duration: 345s
+# The default settings. The machines' disks are shared, so a budget stands for the free space of 16 TB disks that hold 10 TB.
+cluster: {gateways: 100, admission_reserve: 0.2, extra_copy_fraction: 0.55}
 fleet:
   - {servers: 1800, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms,
      open_operations: 1, flash_latency: 100us, flash_bytes_per_second: 500MB}
@@ -22,5 +23,6 @@ windows:
   - {name: kill-gateway, at: 120s, duration: 45s}
   - {name: kill-controller, at: 165s, duration: 45s}
   - {name: restart-zone, at: 210s, duration: 60s}
-  - {name: peak, at: 270s}
+  - {name: kill-metadata-leader, at: 270s, duration: 45s}
+  - {name: peak, at: 315s}
 efficiency_window: peak
