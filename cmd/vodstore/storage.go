@@ -50,10 +50,12 @@ func (c *storageFormatCommand) Run() error {
 			return err
 		}
 		fmt.Printf("Formatted %s, on a file system of %s.\n", directory, humanize.Bytes(uint64(totalBytes)))
+	}
+	for _, directory := range c.Directories { // Only now is it known which of them share a file system.
 		if addedBytes, err := fragmentstore.ReserveArena(filepath.Clean(directory)); err != nil && !errors.Is(err, fragmentstore.ErrNoArena) {
 			return fmt.Errorf("reserve the outer cylinders for read replicas: %w", err)
 		} else if addedBytes > 0 {
-			fmt.Printf("Reserved its outermost %s for read replicas, until other data needs the space.\n", humanize.Bytes(uint64(addedBytes)))
+			fmt.Printf("Reserved the outermost %s of %s for read replicas, until other data needs the space.\n", humanize.Bytes(uint64(addedBytes)), directory)
 		}
 	}
 	return nil
