@@ -17,6 +17,8 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // Alignment divides the offset and the length of every extent, so that no two share a page.
@@ -218,7 +220,7 @@ func listSlabExtents(directory string, removesTemporary bool, monitor Monitor) (
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
 		if slab, parseErr := strconv.Atoi(entry.Name()); parseErr == nil && err == nil {
-			extents, err = appendExtents(extents, path, slab, monitor)
+			extents, err = appendOrDiscardSlab(extents, path, slab, monitor)
 		} else if removesTemporary && filepath.Ext(path) == temporarySuffix {
 			end := monitor()
 			err = errors.Join(err, os.Truncate(path, 0), os.Remove(path))
@@ -226,4 +228,16 @@ func listSlabExtents(directory string, removesTemporary bool, monitor Monitor) (
 		}
 	}
 	return extents, err
+}
+
+// appendOrDiscardSlab removes a slab that is unreadable, whose space could otherwise be neither used nor given back.
+// It fails only for a shortage in the process.
+func appendOrDiscardSlab(extents []Extent, path string, slab int, monitor Monitor) ([]Extent, error) {
+	appended, err := appendExtents(extents, path, slab, monitor)
+	if err == nil || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		return appended, err
+	}
+	defer monitor()()
+	_ = os.Remove(path) // The next load tries again.
+	return extents, nil
 }

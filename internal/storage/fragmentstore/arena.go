@@ -29,6 +29,9 @@ const (
 // diskArena is the arena of one disk, which may have no space. Each allocation in replicas holds one reference.
 type diskArena struct {
 	*arena.Arena
+	// hasFailed means that the arena could not be loaded, which a later probe tries again.
+	hasFailed bool
+
 	mutex    sync.Mutex
 	replicas map[packedKey]*arena.Allocation
 	// readBytes has the recent reads of the disk's replicas, also of those outside the arena.
@@ -186,19 +189,21 @@ func (d *disk) reserveArena() {
 }
 
 // loadArena returns the arena with the entries in names. The invalid ones have lost their extents or
-// repeat a key, and the caller must remove them.
-func (d *disk) loadArena(names []string) (loaded *diskArena, invalid []string, err error) {
+// repeat a key, and the caller must remove them. The fragments do not depend on the arena, so after an error it is empty.
+func (d *disk) loadArena(names []string) (loaded *diskArena, invalid []string) {
 	if loaded = newEmptyArena(); !d.store.supportsArenas {
-		return loaded, nil, nil
+		return loaded, nil
 	}
 	keys, extents := make([]video.CopyKey, len(names)), make([]arena.Extent, len(names))
 	for index, name := range names {
 		keys[index], _, extents[index], _ = parseEntryName(name)
 	}
-	var allocations []*arena.Allocation
-	if loaded.Arena, allocations, err = arena.Load(filepath.Join(d.root, arenaDirectoryName), extents, d.monitorArenaCalls(hungWriteTimeout)); err != nil {
-		return nil, nil, err
+	space, allocations, err := arena.Load(filepath.Join(d.root, arenaDirectoryName), extents, d.monitorArenaCalls(hungWriteTimeout))
+	if loaded.hasFailed = err != nil; loaded.hasFailed {
+		d.store.config.Logger.Warn("cannot load the read replicas on the outer cylinders", "directory", d.root, "error", err)
+		return loaded, nil
 	}
+	loaded.Arena = space
 	for index, allocation := range allocations {
 		if key := packKey(keys[index]); allocation != nil && loaded.replicas[key] == nil {
 			loaded.replicas[key] = allocation
@@ -207,14 +212,15 @@ func (d *disk) loadArena(names []string) (loaded *diskArena, invalid []string, e
 			invalid = append(invalid, names[index])
 		}
 	}
-	return loaded, invalid, nil
+	return loaded, invalid
 }
 
-// reloadArena follows an outage, after which another disk may be in place.
+// reloadArena follows a failed load, or an outage, after which another disk may be in place.
 func (d *disk) reloadArena(session *diskSession) error {
-	if d.failure.Load() == nil {
+	if d.failure.Load() == nil && session.ctx.Err() != nil {
 		d.reserveArena()
 	}
+	previous := d.arena.Load()
 	var names []string
 	if err := d.store.config.FileSystem.ListDirectory(d.directory, func(name string) {
 		if _, _, _, isEntry := parseEntryName(name); isEntry {
@@ -223,11 +229,10 @@ func (d *disk) reloadArena(session *diskSession) error {
 	}); err != nil {
 		return err
 	}
-	loaded, invalid, err := d.loadArena(names)
-	if err != nil || d.session.Load() != session { // Another probe has ended the outage.
-		return err
+	loaded, invalid := d.loadArena(names)
+	if d.session.Load() != session || !d.arena.CompareAndSwap(previous, loaded) {
+		return nil // Another probe has overtaken this one.
 	}
-	d.arena.Store(loaded)
 	_ = d.recordFailure(d.removeNamedFiles(invalid))
 	return d.measureSpace()
 }

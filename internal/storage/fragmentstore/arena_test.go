@@ -240,6 +240,28 @@ func TestArenaIsLoadedAgainAfterAnOutage(t *testing.T) {
 	})
 }
 
+func TestUnreadableArenaFailsNoDiskAndIsLoadedLater(t *testing.T) {
+	forEachFileSystem(t, func(t *testing.T, disk *hardDisk) {
+		store, path := disk.openStore(), filepath.Join(disk.root, "arena")
+		fragments, replicas := writeCopies(t, store, 0, 1, 1000), writeCopies(t, store, video.ReplicaFragment, 1, 1000)
+		expectedBytes := store.GetStatus().FreeBytes
+		require.NoError(t, errors.Join(store.Close(), os.Rename(path, path+".absent"), os.WriteFile(path, nil, 0o600)))
+		store = disk.openStore()
+		require.NoError(t, store.GetStatus().Disks[0].Error)
+		requireIntact(t, store, fragments...)
+
+		require.NoError(t, errors.Join(os.Remove(path), os.Rename(path+".absent", path), os.Symlink("7", filepath.Join(path, "7"))))
+		for range 150 {
+			store.ProbeDisk(0)
+		}
+		_, _, err := store.ListCopies(t.Context())
+		require.NoError(t, err)
+		requireIntact(t, store, replicas...)
+		require.InDelta(t, expectedBytes, store.GetStatus().FreeBytes, 1<<19)
+		require.NoFileExists(t, filepath.Join(path, "7"), "an unreadable slab")
+	})
+}
+
 func TestRemovedEntryFreesItsExtent(t *testing.T) {
 	forEachFileSystem(t, func(t *testing.T, disk *hardDisk) {
 		store := disk.openStore()

@@ -155,10 +155,7 @@ func (d *disk) load() error {
 	if err != nil {
 		return d.markFailed(d.session.Load(), err)
 	}
-	loaded, invalid, err := d.loadArena(entries)
-	if err != nil {
-		return d.markFailed(d.session.Load(), err)
-	}
+	loaded, invalid := d.loadArena(entries)
 	d.arena.Store(loaded)
 	leftovers = append(leftovers, invalid...)
 	for _, name := range entries {

@@ -16,6 +16,8 @@ const (
 	// probesPerTestWrite spaces the test writes of a healthy disk. They find a hang that the page
 	// cache hides from reads.
 	probesPerTestWrite = 15
+	// probesPerArenaLoad spaces the attempts to load an arena, each of which lists the copies.
+	probesPerArenaLoad = 10 * probesPerTestWrite
 )
 
 // ProbeDisk refreshes the free space and the health of one disk, and puts a disk that has recovered
@@ -50,6 +52,9 @@ func (d *disk) probe(session *diskSession) {
 	d.store.recordSlowFailures()
 	if d.probeCount.Add(1)%probesPerTestWrite != 0 && d.failure.Load() == nil {
 		return
+	}
+	if d.arena.Load().hasFailed && d.probeCount.Load()%probesPerArenaLoad == 0 {
+		_ = d.markFailed(session, d.reloadArena(session)) // The next listing indexes its replicas.
 	}
 	if d.recordFailure(d.writeTestFile()) == nil && d.failure.Swap(nil) != nil {
 		d.store.config.Logger.Info("disk accepts writes again", "directory", d.root)
