@@ -38,7 +38,7 @@ type stream struct {
 	// drainedTime what those have taken from the buffer.
 	ignoredCount                       int
 	pacedTime, drainedTime             time.Duration
-	ignoresCMSD, isAdaptive, obeysCMSD bool
+	ignoresCMSD, isAdaptive bool
 	probe                              probe
 }
 
@@ -55,7 +55,7 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 	previousBitrate := s.getBitrate()
 	s.requestedAt, s.start, s.end, s.bitrates = now, request.Start, request.Start+request.Duration, [2]float64{request.Bitrate, s.bitrates[0]}
 	if s.getBitrate() < previousBitrate && s.ignoredCount > 0 {
-		s.obeysCMSD, s.isAdaptive = s.pacedTime == 0 && !s.ignoresCMSD, true
+		s.isAdaptive = true
 		s.ignoredCount, s.pacedTime, s.drainedTime = 0, 0, 0
 	}
 	return isContiguous
@@ -89,13 +89,13 @@ func (s *stream) computePacingHold(request *Request, excludedBitrate float64, no
 	isAboveLimit := request.Bitrate >= excludedBitrate
 	if isAboveLimit {
 		if s.ignoredCount++; s.ignoredCount > cmsdRequestCount {
-			s.ignoresCMSD, s.obeysCMSD = true, false
+			s.ignoresCMSD = true
 		}
 	} else if s.getBitrate() < excludedBitrate {
 		s.ignoredCount = 0
 	}
 	// A long buffer can afford not to wait for the effect of CMSD.
-	if !s.ignoresCMSD && (s.obeysCMSD || request.Buffer < drainedBuffer) {
+	if !s.ignoresCMSD && request.Buffer < drainedBuffer {
 		return 0
 	}
 	buffer := s.buffer.estimateBuffer(request, now)

@@ -15,6 +15,10 @@ const conditions = {
   "none": () => ({}),
   "pace-7": () => ({mbps: 7}),
   "pace-4": () => ({mbps: 4}),
+  // These withhold the last byte as a gateway does, on a link that seems too slow for the top rung.
+  "hold-4s": () => ({holdSeconds: 4}),
+  "hold-5s": () => ({holdSeconds: 5}),
+  "hold-6s": () => ({holdSeconds: 6}),
   "cmsd-5.5": () => ({maxKbps: 5500}),
   "delay-1s": () => ({delaySeconds: 1}),
   "delay-3s": () => ({delaySeconds: 3}),
@@ -22,15 +26,17 @@ const conditions = {
   "delay-6s-of-4": (index) => ({delaySeconds: index % 4 === 0 ? 6 : 0}),
 };
 
-async function sendSegment(response, content, rung, {mbps = LINK_MBPS, delaySeconds = 0, maxKbps}) {
+async function sendSegment(response, content, rung, {mbps = LINK_MBPS, delaySeconds = 0, holdSeconds = 0, maxKbps}) {
   const body = padSegment(content, RUNG_MBPS[rung]), chunkBytes = mbps * 1e6 / 8 / 40;
+  const heldUntil = Date.now() + 1000 * holdSeconds * RUNG_MBPS[rung] / RUNG_MBPS.at(-1);
   await sleep(1000 * delaySeconds);
   response.writeHead(200, {"Content-Length": body.length, ...maxKbps && {"CMSD-Dynamic": `"origin";mb=${maxKbps}`}});
   for (let offset = 0, startedAt = Date.now(); offset < body.length && !response.destroyed; offset += chunkBytes) {
     await sleep(Math.max(0, startedAt + offset * 8 / mbps / 1000 - Date.now()));
-    response.write(body.subarray(offset, offset + chunkBytes));
+    response.write(body.subarray(offset, Math.min(offset + chunkBytes, body.length - 1)));
   }
-  response.end();
+  await sleep(Math.max(0, heldUntil - Date.now()));
+  response.end(body.subarray(-1));
 }
 
 async function runTrial(browser, media, player, condition) {
