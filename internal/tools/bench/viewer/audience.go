@@ -56,7 +56,7 @@ type Audience struct {
 // Play starts each session at its arrival time, however the earlier ones fare, and returns when
 // the run is over or ctx ends.
 func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
-	a.httpClient = &http.Client{Transport: &http.Transport{DialContext: a.dial, MaxIdleConnsPerHost: 4096, IdleConnTimeout: time.Minute, DisableCompression: true}}
+	a.httpClient = a.newHTTPClient()
 	defer a.httpClient.CloseIdleConnections()
 	a.sharedCache = newSharedCache(a.Scenario)
 	ctx, cancel := context.WithDeadline(ctx, a.Clock.Origin.Add(a.Scenario.Duration+Grace))
@@ -78,14 +78,24 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 			break
 		}
 		current := &viewer{
-			Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere),
+			Audience: a, client: a.httpClient, session: session, record: a.Recorder.NewViewer(session.Premiere),
 			rung: session.Rung, intendedRung: session.Rung, adaptation: adaptation.NewPlayer(session), linkDelay: session.TransferTime,
 		}
 		current.random = rand.New(rand.NewPCG(uint64(index), uint64(session.Arrival)))
 		current.selectRandomGateway()
-		group.Go(func() { current.watch(ctx) })
+		group.Go(func() {
+			if session.Player.OwnConnections {
+				current.client = a.newHTTPClient()
+				defer current.client.CloseIdleConnections()
+			}
+			current.watch(ctx)
+		})
 	}
 	group.Wait()
+}
+
+func (a *Audience) newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: a.dial, MaxIdleConnsPerHost: 4096, IdleConnTimeout: time.Minute, DisableCompression: true}}
 }
 
 // sleepUntil is Clock.SleepUntil that also records how late the timer fired.

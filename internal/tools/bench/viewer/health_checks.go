@@ -22,7 +22,7 @@ func (a *Audience) monitorGateway(ctx context.Context, index int) {
 	wait.Repeat(ctx, healthCheckInterval, func() {
 		checkContext, cancel := context.WithTimeout(ctx, healthCheckInterval)
 		defer cancel()
-		if _, err := a.fetchPath(checkContext, gateway, "/readyz", nil, maxPlaylistBytes, 0, new(bytes.Buffer)); err == nil {
+		if _, err := a.fetchPath(checkContext, a.httpClient, gateway, "/readyz", nil, maxPlaylistBytes, 0, new(bytes.Buffer)); err == nil {
 			if failureCount, successCount = 0, successCount+1; successCount >= returnSuccessCount && isEjected.Swap(false) {
 				a.Recorder.RecordGatewayReturn(gateway, a.Clock.Now())
 			}

@@ -59,7 +59,7 @@ func (h responseHead) parseMaxBitrate() float64 {
 
 // fetchPath reads at most maxBytes+1 bytes of path into body. Unless bodyTimeout is 0, it replaces
 // requestTimeout once the header has arrived.
-func (a *Audience) fetchPath(ctx context.Context, gateway, path string, header http.Header, maxBytes int, bodyTimeout time.Duration, body *bytes.Buffer) (head responseHead, _ error) {
+func (a *Audience) fetchPath(ctx context.Context, client *http.Client, gateway, path string, header http.Header, maxBytes int, bodyTimeout time.Duration, body *bytes.Buffer) (head responseHead, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -69,7 +69,7 @@ func (a *Audience) fetchPath(ctx context.Context, gateway, path string, header h
 		return head, err
 	}
 	maps.Copy(request.Header, header)
-	response, err := a.httpClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return head, err
 	}
@@ -124,7 +124,7 @@ func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway s
 func (v *viewer) fetchPlaylist(ctx context.Context, path string, isStart bool) (body []byte, finalPath string, err error) {
 	var buffer bytes.Buffer
 	err = v.retry(ctx, isStart, func(gateway string) error {
-		head, err := v.fetchPath(ctx, gateway, path, nil, maxPlaylistBytes, 0, &buffer)
+		head, err := v.fetchPath(ctx, v.client, gateway, path, nil, maxPlaylistBytes, 0, &buffer)
 		finalPath = head.finalPath
 		return err
 	})

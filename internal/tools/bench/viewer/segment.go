@@ -98,7 +98,7 @@ func (v *viewer) fetchFile(ctx context.Context, track *track, index int, bufferE
 			return err
 		}
 		if v.Scenario.SharedCache.Authorize {
-			if _, err := v.fetchPath(ctx, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, 0, new(bytes.Buffer)); err != nil {
+			if _, err := v.fetchPath(ctx, v.client, gateway, "/play-authorization", http.Header{"X-Original-Uri": {path}}, maxPlaylistBytes, 0, new(bytes.Buffer)); err != nil {
 				return err
 			}
 		}
@@ -138,7 +138,7 @@ func (v *viewer) fetchAndVerify(ctx context.Context, gateway, path string, key s
 	if v.sharedCache != nil {
 		header = http.Header{"Via": {"1.1 shared-cache"}}
 	}
-	head, err := v.fetchPath(ctx, gateway, path, header, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
+	head, err := v.fetchPath(ctx, v.client, gateway, path, header, key.rendition.GetSize(key.index), bodyTimeout, &buffers.received)
 	if err != nil {
 		return head, err
 	}

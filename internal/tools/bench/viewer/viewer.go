@@ -3,6 +3,7 @@ package viewer
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 
 type viewer struct {
 	*Audience
+	client             *http.Client
 	session            *workload.Session
 	record             *report.Viewer
 	tracks             []track // indexed like the renditions
