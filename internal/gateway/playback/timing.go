@@ -56,6 +56,7 @@ func (s *streamRequest) beginLoad() error {
 	}
 	s.selectSignal(report.HasDeadline)
 	placement := s.version.GetPlacement()
+	s.watchConnection()
 	s.timing.tracked = server.demand.BeginRequest(placement, demand.SegmentRequest{
 		StreamID: s.streamID, IsFirst: s.timing.IsFirst, Remaining: placement.Duration - s.resource.Start - s.resource.Duration,
 		ArrivedAt: s.arrivedAt, PlayedAt: s.timing.PlayedAt,
