@@ -36,10 +36,10 @@ type stream struct {
 
 	// ignoredCount counts the consecutive requests for an excluded rung, pacedTime sums their holds, and
 	// drainedTime what those have taken from the buffer.
-	ignoredCount                       int
-	pacedTime, drainedTime             time.Duration
+	ignoredCount            int
+	pacedTime, drainedTime  time.Duration
 	ignoresCMSD, isAdaptive bool
-	probe                              probe
+	probe                   probe
 }
 
 func (s *stream) getBitrate() float64 { return slices.Max(s.bitrates[:]) }
