@@ -15,6 +15,8 @@ const (
 	cmsdHeader = "Cmsd-Dynamic"
 	// holdHeader takes Signal.Hold, in milliseconds, from a stream's owner to the Writer of the viewer's gateway.
 	holdHeader = "Vodstore-Hold"
+	// heldByteCount divides a hold. Shaka Player abandons a response after 5 s without a byte.
+	heldByteCount = 4
 )
 
 var (
@@ -48,14 +50,14 @@ func (s *Signal) SetHeaders(header http.Header) {
 	}
 }
 
-// Writer withholds the last byte of a response with a hold. To a player's estimate that equals a slow
+// Writer withholds the last bytes of a response with a hold. To a player's estimate that equals a slow
 // link, and the gateway needs no memory for the rest of the body.
 type Writer struct {
 	http.ResponseWriter
 	arrivedAt  time.Time
 	hold       time.Duration
 	unsentSize int // of a response with a hold
-	lastByte   []byte
+	heldBytes  []byte
 }
 
 // NewWriter returns a Writer for a request that has just arrived from a viewer. The handler must call Finish.
@@ -83,25 +85,24 @@ func (w *Writer) WriteHeader(status int) {
 }
 
 func (w *Writer) Write(data []byte) (int, error) {
-	w.takeHold()
-	if w.unsentSize -= len(data); w.unsentSize != 0 || len(data) == 0 {
+	if w.takeHold(); w.unsentSize <= 0 {
 		return w.ResponseWriter.Write(data)
 	}
-	count, err := w.ResponseWriter.Write(data[:len(data)-1])
-	if err != nil {
+	sentSize := min(len(data), max(0, w.unsentSize-heldByteCount))
+	if count, err := w.ResponseWriter.Write(data[:sentSize]); err != nil {
 		return count, err
 	}
-	w.lastByte = []byte{data[count]}
+	w.unsentSize, w.heldBytes = w.unsentSize-sentSize, append(w.heldBytes, data[sentSize:]...)
 	return len(data), nil
 }
 
-// Finish completes the response once its hold has passed.
+// Finish sends the held bytes at equal intervals, the last one when the hold has passed.
 func (w *Writer) Finish(ctx context.Context) {
-	if w.takeHold(); w.lastByte == nil {
-		return
+	w.takeHold()
+	for index := range w.heldBytes {
+		if http.NewResponseController(w.ResponseWriter).Flush() == nil {
+			wait.Sleep(ctx, (w.hold-time.Since(w.arrivedAt))/time.Duration(len(w.heldBytes)-index))
+		}
+		_, _ = w.ResponseWriter.Write(w.heldBytes[index : index+1]) // After a failure, the viewer sees that the body is incomplete.
 	}
-	if http.NewResponseController(w.ResponseWriter).Flush() == nil {
-		wait.Sleep(ctx, w.hold-time.Since(w.arrivedAt))
-	}
-	_, _ = w.ResponseWriter.Write(w.lastByte) // After a failure, the viewer sees that the body is incomplete.
 }

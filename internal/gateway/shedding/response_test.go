@@ -10,28 +10,43 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestWriterWithholdsOnlyTheLastByte(t *testing.T) {
+type timedRecorder struct {
+	*httptest.ResponseRecorder
+	lastWriteAt    time.Time
+	longestSilence time.Duration
+}
+
+func (r *timedRecorder) Write(data []byte) (int, error) {
+	if !r.lastWriteAt.IsZero() {
+		r.lastWriteAt, r.longestSilence = time.Now(), max(r.longestSilence, time.Since(r.lastWriteAt))
+	}
+	return r.ResponseRecorder.Write(data)
+}
+
+func TestWriterWithholdsOnlyTheLastBytes(t *testing.T) {
 	for name, test := range map[string]struct {
 		hold, readTime, expectedTime time.Duration
 		expectedAtOnce               string
 	}{
 		"no hold":                        {0, time.Second, time.Second, "segment"},
-		"hold that includes the read":    {4 * time.Second, time.Second, 4 * time.Second, "segmen"},
-		"read that has outlasted a hold": {4 * time.Second, 5 * time.Second, 5 * time.Second, "segmen"},
+		"hold that includes the read":    {maxHold, time.Second, maxHold, "seg"},
+		"read that has outlasted a hold": {4 * time.Second, 5 * time.Second, 5 * time.Second, "seg"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			recorder, arrivedAt := httptest.NewRecorder(), time.Now()
+			recorder, arrivedAt := &timedRecorder{ResponseRecorder: httptest.NewRecorder()}, time.Now()
 			writer := NewWriter(recorder)
 			time.Sleep(test.readTime)
 			(&Signal{Hold: test.hold}).SetHeaders(writer.Header())
 			writer.Header().Set("Content-Length", "7")
-			for _, part := range []string{"seg", "", "ment", ""} {
+			for _, part := range []string{"se", "", "gme", "nt", ""} {
 				count, err := writer.Write([]byte(part))
 				require.NoError(t, err, name)
 				require.Len(t, part, count, name)
 			}
 			require.Equal(t, test.expectedAtOnce, recorder.Body.String(), name)
+			recorder.lastWriteAt = time.Now()
 			writer.Finish(t.Context())
+			require.Less(t, recorder.longestSilence, 2*time.Second, name)
 			require.Equal(t, "segment", recorder.Body.String(), name)
 			require.Equal(t, test.expectedTime, time.Since(arrivedAt), name)
 			require.Equal(t, test.hold > 0, recorder.Flushed, name)

@@ -7,7 +7,7 @@ import http from "node:http";
 import {setTimeout as sleep} from "node:timers/promises";
 import {encodeMedia, launchBrowser, listPageFiles, listPlaylists, padSegment, players} from "./players.js";
 
-const RUNG_MBPS = [1.5, 3, 5, 8, 15], LINK_MBPS = 60, SEGMENT_COUNT = 135;
+const RUNG_MBPS = [1.5, 3, 5, 8, 15], LINK_MBPS = 60, SEGMENT_COUNT = 135, HELD_BYTES = 4;
 const CONDITION_START = 60, CONDITION_END = 140, RUN_END = 210;
 
 // Each condition changes the responses to the segment requests between CONDITION_START and CONDITION_END.
@@ -15,7 +15,7 @@ const conditions = {
   "none": () => ({}),
   "pace-7": () => ({mbps: 7}),
   "pace-4": () => ({mbps: 4}),
-  // These withhold the last byte as a gateway does, on a link that seems too slow for the top rung.
+  // These withhold the last bytes as a gateway does, on a link that seems too slow for the top rung.
   "hold-4s": () => ({holdSeconds: 4}),
   "hold-5s": () => ({holdSeconds: 5}),
   "hold-6s": () => ({holdSeconds: 6}),
@@ -33,10 +33,13 @@ async function sendSegment(response, content, rung, {mbps = LINK_MBPS, delaySeco
   response.writeHead(200, {"Content-Length": body.length, ...maxKbps && {"CMSD-Dynamic": `"origin";mb=${maxKbps}`}});
   for (let offset = 0, startedAt = Date.now(); offset < body.length && !response.destroyed; offset += chunkBytes) {
     await sleep(Math.max(0, startedAt + offset * 8 / mbps / 1000 - Date.now()));
-    response.write(body.subarray(offset, Math.min(offset + chunkBytes, body.length - 1)));
+    response.write(body.subarray(offset, Math.min(offset + chunkBytes, body.length - HELD_BYTES)));
   }
-  await sleep(Math.max(0, heldUntil - Date.now()));
-  response.end(body.subarray(-1));
+  for (let count = HELD_BYTES; count > 0; count--) {
+    await sleep(Math.max(0, heldUntil - Date.now()) / count);
+    response.write(body.subarray(body.length - count, body.length - count + 1));
+  }
+  response.end();
 }
 
 async function runTrial(browser, media, player, condition) {
