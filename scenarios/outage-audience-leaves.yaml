@@ -1,6 +1,8 @@
-# The whole audience leaves at once, and the next one arrives at three times the usual rate.
+# The whole audience leaves at once, and the next one arrives at three times the usual rate. Players that leave
+# close their connections. Behind a proxy that shares connections, an exit looks like a pause.
 extends: outage-site.yaml
 duration: 110s
+players: [{own_connections: true}, {own_connections: true, no_cmcd: true}]
 behavior_changes:
   - {at: 5s, leave_share: 1}
 load_changes:

@@ -18,6 +18,8 @@ const (
 	// Departures are a burst above burstFactor times the usual rate, which is at least minDepartureRate for each stream.
 	burstFactor, minDepartureRate = 2, 1.0 / 300
 	departureTimeConstantSeconds  = 60
+	// duplicateTimeConstantSeconds is that with which duplicates are taken to end like other streams.
+	duplicateTimeConstantSeconds = 600
 )
 
 // pausedViewers estimates the viewers who will resume. A pause and most exits are both silence. At the usual
@@ -29,7 +31,11 @@ type pausedViewers struct {
 	usualExitRate, shortTermRate float64
 	// usualCount is that of the active streams.
 	usualCount float64
-	isInBurst  bool
+	// duplicateCount is that of the streams that have appeared without a start or a pause. While a gateway is slow
+	// or cut off, others serve its streams too, and the end of that is no pause.
+	duplicateCount float64
+	activeSeconds  float64 // the time for which there have been streams
+	isInBurst      bool
 	// paused and resumed are ordered by expiresAt.
 	paused, resumed []viewerGroup
 	// playing has the audience of each step, for departureLag. viewerLoad is that of its first entry before the last burst.
@@ -58,6 +64,7 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	// Silent viewers have left the traffic by the time of their departures, and their windows later than their
 	// requests. The present viewerLoad may therefore be 0, or that of the whole audience.
 	if activeCount > 0 {
+		v.activeSeconds += elapsed
 		v.playing = append(v.playing, viewerGroup{activeCount, viewerLoad, now.Add(departureLag)})
 	}
 	if len(v.playing) > 0 && !v.isInBurst {
@@ -75,10 +82,17 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		if !wasInBurst {
 			count += (burstRate - expectedRate) * rateTimeConstantSeconds // These have raised the average to burstRate.
 		}
-		v.paused = append(v.paused, viewerGroup{count, v.viewerLoad, now.Add(maxViewerPause)})
+		endedCount := min(count, v.duplicateCount)
+		v.duplicateCount -= endedCount
+		v.paused = append(v.paused, viewerGroup{count - endedCount, v.viewerLoad, now.Add(maxViewerPause)})
 	} else if v.recentRate < 0 {
-		v.resumeViewers((expectedRate-v.recentRate)*elapsed, now)
+		// Streams that a new planner finds, or that replace those of a lost gateway, are no duplicates.
+		count := v.resumeViewers((expectedRate-v.recentRate)*elapsed, now)
+		if v.activeSeconds > 2*departureTimeConstantSeconds && activeCount > v.usualCount {
+			v.duplicateCount += count
+		}
 	}
+	v.duplicateCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.duplicateCount
 	gain := computeGain(elapsed, departureTimeConstantSeconds)
 	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
 	v.usualExitRate += gain * (min(exitRate, burstRate+burstFactor*v.usualExitRate) - v.usualExitRate)
@@ -101,7 +115,8 @@ func (v *pausedViewers) getContinuingDepartureRate() float64 {
 	return min(v.getDepartureRate(), max(0, min(v.usualRate+v.usualExitRate, v.shortTermRate))/v.playing[len(v.playing)-1].count)
 }
 
-func (v *pausedViewers) resumeViewers(count float64, now time.Time) {
+// resumeViewers returns the part of count that had not paused.
+func (v *pausedViewers) resumeViewers(count float64, now time.Time) float64 {
 	for count > 0 && len(v.paused) > 0 {
 		moved := min(count, v.paused[0].count)
 		v.resumed = append(v.resumed, viewerGroup{moved, v.paused[0].viewerLoad, now.Add(resumeDelay)})
@@ -110,6 +125,7 @@ func (v *pausedViewers) resumeViewers(count float64, now time.Time) {
 			v.paused = v.paused[1:]
 		}
 	}
+	return count
 }
 
 func (v *pausedViewers) sumLoad() (load float64) {

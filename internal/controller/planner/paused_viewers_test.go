@@ -51,3 +51,24 @@ func TestReserveIsIndependentOfTheLoadMeasuredDuringSilence(t *testing.T) {
 		assert.Less(t, runSteps(60, model.StreamCounts{Active: 1000}, 1), 50.0, "all viewers have resumed")
 	}
 }
+
+// A stream counts on each gateway that serves it while its owner is slow or cut off from metadata.
+func TestStreamsThatReturnToOneGatewayHaveNotPaused(t *testing.T) {
+	var viewers pausedViewers
+	now, activeCount := time.Unix(1e9, 0), 2000
+	runDepartures := func(perSecond, seconds int) (pausedCount float64) {
+		for range seconds {
+			now, activeCount = now.Add(time.Second), activeCount-perSecond
+			report := model.Demand{Interval: time.Second, Streams: model.StreamCounts{Active: activeCount, NetDepartures: perSecond}}
+			viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, 1)
+		}
+		return viewers.sumLoad()
+	}
+	runDepartures(0, 200)
+	runDepartures(-80, 10)
+	runDepartures(0, 40)
+	runDepartures(80, 10)
+	assert.Less(t, runDepartures(0, 30), 100.0)
+	runDepartures(80, 10)
+	assert.Greater(t, runDepartures(0, 30), 720.0, "these have paused")
+}
