@@ -68,6 +68,7 @@ func TestStartsContinueWithoutAMetadataMajority(t *testing.T) {
 
 	h.Kill(members[0])
 	h.requirePlayback(t, warm, content)
+	restarted.requirePlayback(t, cold, content)
 	h.get(t, unread.PlaybackPath).requireProblem(t, http.StatusServiceUnavailable, "no member answers")
 	for _, name := range []string{"storage-2", "storage-3", "storage-4"} {
 		h.Kill(name)

@@ -134,6 +134,7 @@ func (v *videoRead) Read(ctx context.Context) (kv.ReadResult, error) {
 		return kv.ReadResult{}, fmt.Errorf("video %q cannot be read without a majority: %w", v.videoID, err)
 	}
 	v.reader.counts.WithLabelValues(source).Inc()
+	v.reader.lastReads.Set(v.formatCacheKey(), read) // The last member may fail too.
 	return read.ReadResult, nil
 }
 
