@@ -18,10 +18,15 @@ import (
 
 var errNoWriter = errors.New("all writers of the pass have failed")
 
+// objectSource emits the same objects in each pass.
+type objectSource interface {
+	Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error)
+}
+
 // upload is the state of one call of Upload.
 type upload struct {
 	*Uploader
-	asset           *media.Asset
+	asset           objectSource
 	record          video.Record
 	manifest        *manifest.Manifest
 	encodedManifest []byte
