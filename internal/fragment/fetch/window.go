@@ -192,6 +192,7 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 	}
 	if o.work != (model.DiskWork{}) {
 		o.work.WindowLength, o.work.IsReplica = 1+len(o.read.FollowingLengths), isReplica(selected)
+		o.work.HasAlternative = o.work.IsReplica && len(o.appendReplicas(nil)) > 1
 	}
 	if o.priority.Work != nil {
 		*o.priority.Work = o.work
