@@ -119,6 +119,10 @@ func (a *Player) SelectRung(intendedRung, currentRung int, buffered time.Duratio
 		rung = a.selectHLSJSRung(currentRung, buffered)
 	case scenario.AdaptationDashJS: // The download may take at most 70% of the buffer.
 		rung = a.findRung(0.9 * a.getThroughput() * min(1, 0.7*max(1, buffered.Seconds()/video.SegmentSeconds)))
+		// BOLA keeps the rung until about half of the buffer is gone, unless a download takes 1.8 times its duration.
+		if buffered >= a.session.Player.Buffer/2 {
+			rung = max(rung, min(currentRung, a.findRung(1.8*a.getThroughput())))
+		}
 	}
 	return min(intendedRung, rung, a.findRung(a.maxBitrate))
 }
