@@ -32,7 +32,7 @@ const (
 	// From limitLevel to 1, the limit falls from maxBitrateFactor to minBitrateFactor times the mean bitrate.
 	limitLevel, maxBitrateFactor, minBitrateFactor = 0.1, 2.5, 0.25
 
-	trafficTimeConstantSeconds, bitrateTimeConstantSeconds = 30, 60
+	trafficTimeConstantSeconds, bitrateTimeConstantSeconds, returnTimeConstantSeconds = 30, 60, 120
 	// Players have recovered from a limit once their mean bitrate is within bitrateTolerance of that before it.
 	bitrateTolerance = 0.05
 )
@@ -74,7 +74,7 @@ func (p *Planner) planShedding(reports []model.Demand, elapsed float64) {
 	reserve := max(minReserveShare*status.Reserve, status.Reserve-creditedShare*status.SheddableShare)
 	// The bitrate that players have given up returns, so it leaves no room for more viewers.
 	returningBytes := s.ladders.DiskBytes * max(0, s.MeanBitrate/max(s.ladders.GetMeanBitrate(), 1)-1)
-	s.returningShare = max(computeLoadShare(returningBytes), s.returningShare*math.Exp(-elapsed/bitrateTimeConstantSeconds))
+	s.returningShare = max(computeLoadShare(returningBytes), s.returningShare*math.Exp(-elapsed/returnTimeConstantSeconds))
 	status.Reserve = reserve + (1-reserve)*s.returningShare/(1+s.returningShare)
 }
 

@@ -93,7 +93,7 @@ func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork, err
 	if m := s.version.Layout.Manifest; m.Package != nil {
 		runs = m.ListSegmentRuns()
 	}
-	s.server.shedder.RecordWork(s.timing.signal, work)
+	s.server.shedder.RecordWork(s.streamID, s.timing.signal, work)
 	s.server.demand.RecordDelivery(s.version.GetPlacement(), demand.Delivery{
 		ObjectIndex: objectIndex, Position: s.resource.Start, Duration: s.resource.Duration, Runs: runs, Work: work, PlayedAt: s.timing.PlayedAt,
 		IsAuxiliary: err != nil || isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess, IsFirst: s.timing.IsFirst,

@@ -110,8 +110,8 @@ func (s *Shedder) SelectSignal(request Request) (signal Signal) {
 	var excludedBitrate float64
 	if request.isLadder() {
 		s.report.Ladders.Add(model.LadderTraffic{Seconds: 1, Bits: request.Bitrate}, request.Duration.Seconds())
-		if excludedBitrate = findExcludedBitrate(request.Bitrates, current.limitFactor*plan.MaxBitrate); plan.MaxBitrate > 0 {
-			current.probe = probe{}
+		if current.updateLimit(&request, &plan); current.maxBitrate > 0 {
+			excludedBitrate, current.probe = findExcludedBitrate(request.Bitrates, current.maxBitrate), probe{}
 		} else {
 			excludedBitrate = s.advanceProbe(current, &request, plan.ProbeShare, now)
 		}
@@ -186,13 +186,16 @@ func (s *Shedder) advanceProbe(current *stream, request *Request, share float64,
 }
 
 // RecordWork counts the disk work of a response. signal is the zero value if SelectSignal was not called.
-func (s *Shedder) RecordWork(signal Signal, work model.DiskWork) {
+func (s *Shedder) RecordWork(streamID uint64, signal Signal, work model.DiskWork) {
 	if work.Operations == 0 || signal.MaxBitrate == 0 {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.report.Ladders.Add(model.LadderTraffic{DiskBytes: 1, SheddableBytes: signal.SheddableShare}, float64(work.Bytes))
+	if current := s.streams[streamID]; current != nil {
+		current.windowEnd = current.start + time.Duration(work.WindowLength)*(current.end-current.start)
+	}
 }
 
 // TakeReport returns the counts since the previous call.

@@ -3,6 +3,7 @@ package shedding
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,4 +175,31 @@ func TestPlanExpiresWithoutAController(t *testing.T) {
 	require.Equal(t, overloadPlan, shedder.GetPlan())
 	now = now.Add(time.Second)
 	require.Zero(t, shedder.GetPlan())
+}
+
+func TestLimitWaitsForTheEndOfTheWindow(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	shedder := NewShedder(func() time.Time { return now }, func() float64 { return 0.5 })
+	for index := range time.Duration(20) {
+		signal := shedder.SelectSignal(Request{StreamID: 1, Start: 4 * index * time.Second, Duration: 4 * time.Second, Bitrates: ladder, Bitrate: 8e6, Buffer: 10 * time.Second, IsReported: true})
+		if index == 1 {
+			shedder.RecordWork(1, signal, model.DiskWork{Operations: 1, WindowLength: 16})
+			shedder.SetPlan(&model.Plan{ID: 1, Shedding: overloadPlan, Admission: model.AdmissionPlan{GatewayCount: 1}})
+		}
+		require.Equal(t, index >= 17-cmsdRequestCount, signal.IsLimited(), "segment %d", index)
+		now = now.Add(time.Second)
+	}
+}
+
+// Slow reads keep a player without CMCD from looking steady just when it must be paced.
+func TestNormalSpeedOutlastsSlowResponses(t *testing.T) {
+	var bound bufferBound
+	now, request := time.Unix(1e9, 0), Request{Duration: 4 * time.Second}
+	for _, interval := range slices.Concat(slices.Repeat([]time.Duration{0}, 8), slices.Repeat([]time.Duration{4}, 4), slices.Repeat([]time.Duration{8, 0}, 10)) {
+		previousAt := now
+		now, request.Buffer = now.Add(interval*time.Second), request.Buffer+request.Duration-interval*time.Second
+		bound.advance(&request, request.Duration, previousAt, now)
+	}
+	require.Negative(t, bound.minBuffer)
+	require.Equal(t, 32*time.Second, bound.likelyBuffer)
 }

@@ -3,6 +3,8 @@ package shedding
 import (
 	"slices"
 	"time"
+
+	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
@@ -32,7 +34,10 @@ type stream struct {
 
 	// limitFactor multiplies the plan's limit, so that the streams of one rung do not all switch at once.
 	limitFactor float64
-	buffer      bufferBound
+	// maxBitrate is the limit in force, or 0. windowEnd is the media time up to which the disks have read the present rung.
+	maxBitrate float64
+	windowEnd  time.Duration
+	buffer     bufferBound
 
 	// ignoredCount counts the consecutive requests for an excluded rung, pacedTime sums their holds, and
 	// drainedTime what those have taken from the buffer.
@@ -52,6 +57,9 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 	} else {
 		s.buffer.reset(request, now)
 	}
+	if !isContiguous || request.Bitrate != s.bitrates[0] && request.Bitrate != s.bitrates[1] {
+		s.windowEnd = 0
+	}
 	previousBitrate := s.getBitrate()
 	s.requestedAt, s.start, s.end, s.bitrates = now, request.Start, request.Start+request.Duration, [2]float64{request.Bitrate, s.bitrates[0]}
 	if s.getBitrate() < previousBitrate && s.ignoredCount > 0 {
@@ -61,12 +69,24 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 	return isContiguous
 }
 
+// updateLimit follows the plan once the player would switch near the end of its window. An earlier switch
+// would discard what the disks have read, and relieve them no sooner.
+func (s *stream) updateLimit(request *Request, plan *model.SheddingPlan) {
+	reactionCount := time.Duration(cmsdRequestCount)
+	if s.ignoresCMSD || request.Buffer >= drainedBuffer {
+		reactionCount = leavingWindowLength
+	}
+	if !plan.DefersFilling || s.windowEnd-request.Start <= reactionCount*request.Duration {
+		s.maxBitrate = s.limitFactor * plan.MaxBitrate
+	}
+}
+
 // selectSignal keeps the stream below excludedBitrate, unless that is 0.
 func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersFilling bool, now time.Time) (signal Signal) {
 	isFixed := !request.isLadder() || s.pacedTime >= pacingTimeout
 	if excludedBitrate > 0 && !isFixed {
-		signal = Signal{MaxBitrate: cmsdFactor * excludedBitrate, Hold: s.computePacingHold(request, excludedBitrate, now)}
-		if request.Bitrate >= excludedBitrate {
+		signal = Signal{MaxBitrate: cmsdFactor * excludedBitrate, Hold: s.computePacingHold(request, excludedBitrate)}
+		if request.Bitrate >= excludedBitrate && (signal.Hold > 0 || !s.ignoresCMSD) {
 			signal.MaxWindowLength = leavingWindowLength
 		}
 	} else {
@@ -85,7 +105,7 @@ func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersF
 
 // computePacingHold imitates a link that is too slow for excludedBitrate. Pacing only the excluded rungs
 // would make a player return to them every few segments.
-func (s *stream) computePacingHold(request *Request, excludedBitrate float64, now time.Time) time.Duration {
+func (s *stream) computePacingHold(request *Request, excludedBitrate float64) time.Duration {
 	isAboveLimit := request.Bitrate >= excludedBitrate
 	if isAboveLimit {
 		if s.ignoredCount++; s.ignoredCount > cmsdRequestCount {
@@ -98,7 +118,7 @@ func (s *stream) computePacingHold(request *Request, excludedBitrate float64, no
 	if !s.ignoresCMSD && request.Buffer < drainedBuffer {
 		return 0
 	}
-	buffer := s.buffer.estimateBuffer(request, now)
+	buffer := s.buffer.likelyBuffer
 	if s.isAdaptive {
 		buffer = request.Buffer // At any speed, such a player copes with a slow link.
 	}

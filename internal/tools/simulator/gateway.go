@@ -116,7 +116,7 @@ func (r *request) getPosition() time.Duration {
 }
 
 func (r *request) recordDelivery(work model.DiskWork, hasFailed bool) {
-	r.gateway.shedder.RecordWork(r.signal, work)
+	r.gateway.shedder.RecordWork(r.streamID, r.signal, work)
 	r.gateway.tracker.RecordDelivery(r.key.video.copies.Placement, demand.Delivery{
 		ObjectIndex: r.key.index, Position: r.getPosition(), Work: work, PlayedAt: r.timing.PlayedAt, IsExcess: r.timing.IsExcess, IsAuxiliary: hasFailed,
 	})
