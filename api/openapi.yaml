@@ -574,6 +574,24 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/delays:
+    get:
+      operationId: listDelays
+      summary: List the recent late segments and refused starts of all gateways
+      parameters:
+        - {name: session, in: query, description: The CMCD key sid., schema: {type: string}}
+        - {name: stream, in: query, description: The stream of a listed delay., schema: {type: string}}
+        - {name: id, in: query, description: A video's ID., schema: {type: string}}
+        - {name: kind, in: query, schema: {$ref: "#/components/schemas/DelayKind"}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, schema: {type: string, format: date-time}}
+        - {name: limit, in: query, description: A limit above 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
+      responses:
+        "200":
+          description: The newest delays first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DelayList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/videos-at-risk:
     get:
       operationId: listVideosAtRisk
@@ -1040,6 +1058,48 @@ components:
         videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
         scanned_count: {type: integer}
         next_after: {type: string, description: The last scanned ID. Absent if the scan has reached the end.}
+    DelayKind:
+      type: string
+      enum: [stall, slow, reported, start]
+    DelayList:
+      type: object
+      required: [delays, match_count, complete_since]
+      properties:
+        match_count: {type: integer, description: Includes those beyond the limit.}
+        complete_since: {type: string, format: date-time, description: "No gateway that answered has discarded a later delay of the selected kind, or restarted."}
+        unreachable_gateways: {type: array, items: {type: string}}
+        delays:
+          type: array
+          items:
+            type: object
+            required: [time, kind, gateway, video_id, buffer_seconds, seconds, lookup_seconds, read_seconds, cause]
+            properties:
+              time: {type: string, format: date-time}
+              kind: {$ref: "#/components/schemas/DelayKind"}
+              gateway: {type: string}
+              video_id: {type: string}
+              session: {type: string}
+              stream: {type: string}
+              resource: {type: string}
+              buffer_seconds: {type: number, description: What the player had left to play.}
+              seconds: {type: number, description: Until the response was ready.}
+              lookup_seconds: {type: number, description: "The part for finding the stream's owner, opening the video and admission."}
+              read_seconds: {type: number, description: The part for reading from storage nodes.}
+              error: {type: string}
+              cause: {type: string}
+              servers:
+                type: array
+                description: "The nodes that the read waited for, the longest first."
+                items:
+                  type: object
+                  required: [node, seconds]
+                  properties:
+                    node: {type: string}
+                    seconds: {type: number}
+                    unresponsive: {type: boolean}
+                    disk: {type: string}
+                    queue_seconds: {type: number}
+                    service_seconds: {type: number}
     RiskList:
       type: object
       required: [videos]

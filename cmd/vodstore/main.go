@@ -52,6 +52,7 @@ type commandLine struct {
 	Publish      cli.PublishCommand      `cmd:"" group:"Videos" help:"Let viewers play withdrawn, scheduled or expired videos now."`
 
 	Status     admin.StatusCommand   `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
+	Delays     cli.DelaysCommand     `cmd:"" group:"Operations" help:"List late segments and refused starts, and where their time went."`
 	AtRisk     admin.AtRiskCommand   `cmd:"" group:"Operations" help:"List the videos that lack fragments or depend on one zone."`
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
 	ViewCounts cli.ViewCountsCommand `cmd:"" group:"Operations" help:"Load view counts from another system, which decide what gets read replicas."`

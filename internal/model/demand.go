@@ -148,6 +148,8 @@ type DiskWork struct {
 	HasAlternative bool
 	// FlashShare is the fraction of the copies that were read from flash.
 	FlashShare float64
+	// Delay is set if the read was slow.
+	Delay *ReadDelay `cbor:",omitempty"`
 }
 
 // CountTraffic returns the work as traffic without requests.

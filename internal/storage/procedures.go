@@ -21,6 +21,7 @@ const maxReportedDamage = 256
 func (s *server) handleProcedures() {
 	handleProcedure(s, control.PollStorage, s.reportStatus)
 	handleProcedure(s, control.PullCopy, s.pullCopy)
+	handleProcedure(s, control.ExplainReads, s.explainReads)
 	handleProcedure(s, control.AssignCaches, s.assignCaches)
 	handleProcedure(s, control.ListAssignedRanges, s.listAssignedRanges)
 	handleProcedure(s, control.ListRuns, s.listRuns)

@@ -1,4 +1,4 @@
-// Package cmcd reads the keys of Common Media Client Data (CTA-5004) that set a request's deadline.
+// Package cmcd reads the keys of Common Media Client Data (CTA-5004) that set a request's deadline, or explain a stall.
 package cmcd
 
 import (
@@ -11,6 +11,9 @@ import (
 // maxBuffer caps reported durations, which come from untrusted players.
 const maxBuffer = time.Hour
 
+// maxSessionLength is the specification's.
+const maxSessionLength = 64
+
 // Data is a player's report about one request.
 type Data struct {
 	// Deadline is the time until the buffer is empty: the key dl or, without it, bl.
@@ -18,17 +21,37 @@ type Data struct {
 	HasDeadline bool
 	// Startup is the key su: the object is needed for a start, a seek or the end of a stall.
 	Startup bool
+	// HasStarved is the key bs: the buffer has run out since the previous request.
+	HasStarved bool
 }
 
 // Read returns the data in request's CMCD-Request header or CMCD query parameter.
 func Read(request *http.Request) Data {
-	if header := request.Header.Get("Cmcd-Request"); header != "" {
-		return Parse(header)
+	data := Parse(readKeys(request, "Cmcd-Request"))
+	if status := request.Header["Cmcd-Status"]; len(status) > 0 {
+		data.HasStarved = Parse(status[0]).HasStarved
 	}
-	if request.URL.RawQuery == "" {
-		return Data{}
+	return data
+}
+
+// ReadSession returns a copy of the key sid, which has at most maxSessionLength bytes.
+func ReadSession(request *http.Request) string {
+	for text := readKeys(request, "Cmcd-Session"); text != ""; {
+		var pair string
+		pair, text = cutPair(text)
+		if quoted, found := strings.CutPrefix(strings.TrimSpace(pair), "sid="); found {
+			session := strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(strings.TrimSuffix(strings.TrimPrefix(quoted, `"`), `"`))
+			return strings.Clone(strings.ToValidUTF8(session[:min(len(session), maxSessionLength)], ""))
+		}
 	}
-	return Parse(request.URL.Query().Get("CMCD"))
+	return ""
+}
+
+func readKeys(request *http.Request, headerName string) string {
+	if header := request.Header.Get(headerName); header != "" || request.URL.RawQuery == "" {
+		return header
+	}
+	return request.URL.Query().Get("CMCD")
 }
 
 // Parse reads a comma-separated list of keys in the syntax of version 1 or 2. It ignores unknown
@@ -43,6 +66,8 @@ func Parse(text string) Data {
 		switch {
 		case key == "su":
 			data.Startup = value != "?0" && value != "false"
+		case key == "bs":
+			data.HasStarved = value != "?0" && value != "false"
 		case key == "dl" || (key == "bl" && !hasDeadlineKey):
 			if duration, valid := parseShortestDuration(value); valid {
 				data.Deadline, data.HasDeadline = duration, true

@@ -114,6 +114,7 @@ func (r *Reader) startOperation(copyIndex *selection.CopyIndex, objectIndex int,
 }
 
 func (o *operation) finish() {
+	o.recordDelay()
 	o.timer.Stop()
 	o.cancelPending()
 	for _, attempt := range o.attempts {
@@ -192,6 +193,7 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 		case <-o.timer.C:
 			o.collectCompleted()
 			o.checkPending(count)
+			o.recordDelay()
 		case <-ctx.Done():
 			if time.Since(o.startedAt) > minPlayerTimeout {
 				o.keepWindow(count)

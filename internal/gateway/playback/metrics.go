@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sovira/vodstore/internal/gateway/delays"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 )
 
@@ -12,6 +13,8 @@ type metrics struct {
 	lateSeconds, mediaSeconds                prometheus.Counter
 	limitedSegments, pacedSegments           prometheus.Counter
 	cacheOutcomes                            [segmentcache.Hit + 1]prometheus.Counter // by segmentcache.Outcome
+
+	delays *delays.Log
 
 	lookupSeconds, startupSeconds, segmentSeconds prometheus.Histogram
 }
@@ -30,6 +33,7 @@ func newMetrics(s *Server) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Memory of the cached objects."},
 		func() float64 { return float64(s.Cache.CountBytes()) })
 	return &metrics{
+		delays:          delays.NewLog(),
 		starts:          newCounter("starts_total", "Streams started."),
 		refusals:        newCounter("refusals_total", "Starts refused by admission."),
 		segments:        newCounter("segments_total", "Media segments served."),

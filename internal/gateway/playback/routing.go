@@ -46,6 +46,9 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForw
 	}
 	stream, err := s.routePlayback(guard, access, isForwarded)
 	if stream == nil {
+		if !isForwarded {
+			s.recordRouting(access.request, access.lease.TrackedAt, err)
+		}
 		return err
 	}
 	return stream.serve(guard)

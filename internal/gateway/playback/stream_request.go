@@ -87,7 +87,9 @@ func findSliceEnd(resource *hls.Resource, offset int64) int64 {
 }
 
 // load fills the body with the verified bytes of the resource.
-func (s *streamRequest) load() error {
+func (s *streamRequest) load() (err error) {
+	s.work = model.DiskWork{}
+	defer func(startedAt time.Time) { s.recordDelay(startedAt, s.work.Delay, err) }(time.Now())
 	if err := s.beginLoad(); err != nil {
 		return err
 	}

@@ -27,8 +27,9 @@ var errSlowRead error = api.NewProblem(http.StatusTooEarly, "the read takes over
 // loadTiming is the state of a request from beginLoad to endLoad.
 type loadTiming struct {
 	deadline.Timing
-	tracked demand.Request
-	signal  shedding.Signal
+	tracked    demand.Request
+	hasStarved bool // by the player's report
+	signal     shedding.Signal
 	// releaseExcessSlot is set if IsExcess is.
 	releaseExcessSlot func()
 }
@@ -54,6 +55,7 @@ func (s *streamRequest) beginLoad() error {
 	} else if s.resource.Kind != hls.KindSegment {
 		return nil
 	}
+	s.timing.hasStarved = report.HasStarved
 	s.selectSignal(report.HasDeadline)
 	placement := s.version.GetPlacement()
 	s.watchConnection()

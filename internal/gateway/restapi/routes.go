@@ -62,6 +62,7 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"GET /v1/health":                  s.Admin.GetHealth,
 		"GET /v1/search":                  s.searchVideos,
 		"GET /v1/videos-at-risk":          s.Admin.ListVideosAtRisk,
+		"GET /v1/delays":                  s.Admin.ListDelays,
 		"GET /v1/status":                  s.Admin.GetStatus,
 		"GET /v1/nodes":                   s.Admin.ListNodes,
 		"DELETE /v1/nodes/{name}":         s.writeSettingOnce(http.StatusNoContent, s.Admin.RemoveNode),

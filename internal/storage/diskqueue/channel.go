@@ -106,6 +106,7 @@ func (c *channel) finish(endedAt time.Duration) {
 	if c.device.release(operation) {
 		q.recordOperation(c, endedAt)
 	}
+	q.recordSlowOperation(operation, operation.startedAt, endedAt)
 	c.startNext(q.getTime(), endedAt)
 	q.mutex.Unlock()
 	task.Complete()

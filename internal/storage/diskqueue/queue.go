@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sovira/vodstore/internal/platform/ring"
 )
 
 // MaxWaiting bounds the waiting operations of each class on each disk.
@@ -42,6 +44,8 @@ type Queue struct {
 	arrivals    [classCount]uint64 // since measuredAt
 	measuredAt  time.Duration
 	statistics  Statistics
+
+	slowOperations *ring.Buffer[slowOperation] // nil until there is one
 }
 
 // sharedSource is a rand.Source that is safe for concurrent use.
@@ -136,6 +140,8 @@ func (q *Queue) Cancel(operation *Operation) bool {
 	if operation.heap == nil {
 		return false
 	}
+	now := q.getTime()
+	q.recordSlowOperation(operation, now, now)
 	operation.device.remove(operation)
 	return true
 }

@@ -8,11 +8,12 @@ import { createHealthLine } from "./health.js";
 import { createLibraryPage } from "./library.js";
 import { createOverviewPage, startRecording } from "./overview.js";
 import { staleBanner } from "./polling.js";
+import { createDelayPage } from "./delays.js";
 import { createRiskPage } from "./risk.js";
 import { createTrashPage } from "./trash.js";
 import { createVideoPage } from "./video.js";
 
-const labelBySection = { videos: "Library", trash: "Trash", overview: "Overview", fleet: "Fleet", risk: "At risk" };
+const labelBySection = { videos: "Library", trash: "Trash", overview: "Overview", fleet: "Fleet", risk: "At risk", delays: "Delays" };
 const navigation = create("nav"), main = create("main");
 let pageController = new AbortController();
 /** Lasts from signing in to signing out. @type {AbortController | undefined} */
@@ -69,6 +70,7 @@ function renderPage() {
   if (section === "overview") page = createOverviewPage(signal);
   else if (section === "fleet") page = createFleetPage(name, signal);
   else if (section === "trash") page = createTrashPage(signal);
+  else if (section === "delays") page = createDelayPage(name, signal);
   else if (section === "risk") page = createRiskPage(name, signal);
   else if (section === "videos" && name) page = createVideoPage(name, signal);
   else page = createLibraryPage(signal);
