@@ -65,7 +65,7 @@ func parseCopyHeader(query url.Values) (CopyHeader, error) {
 	age, ageErr := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 40)
 	maxWait, waitErr := strconv.ParseUint(cmp.Or(query.Get("max_wait"), "0"), 10, 40)
 	header.Age, header.MaxWait = time.Duration(age)*time.Millisecond, time.Duration(maxWait)*time.Millisecond
-	return header, errors.Join(keyErr, bytesErr, nodeErr, ageErr, waitErr, video.ValidateID(header.VideoID))
+	return header, errors.Join(keyErr, bytesErr, nodeErr, ageErr, waitErr, video.ValidateStoredID(header.VideoID))
 }
 
 // CopySink receives one upload on a storage node.

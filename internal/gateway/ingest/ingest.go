@@ -114,6 +114,9 @@ func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io
 	if err == nil {
 		err = request.Digest.Check(upload.record.SHA256)
 	}
+	if err == nil && request.BeforeCommit != nil {
+		err = upload.runBeforeCommit(ctx, request)
+	}
 	var replaced *video.Record
 	if err == nil {
 		replaced, err = upload.commit(ctx, request)
@@ -160,6 +163,15 @@ func (u *upload) write(ctx context.Context, source io.ReaderAt, parse func() (*m
 	}
 	u.record.ManifestChecksum = erasure.ChecksumManifest(u.record.Version, u.encodedManifest)
 	return nil
+}
+
+// runBeforeCommit renews the intent meanwhile.
+func (u *upload) runBeforeCommit(ctx context.Context, request Request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go u.renewIntent(ctx, u.record.Reference(), cancel)
+	err := request.BeforeCommit(ctx, u.record.Version, u.manifest)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (u *upload) renewIntent(ctx context.Context, reference video.Reference, cancel context.CancelCauseFunc) {

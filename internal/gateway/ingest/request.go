@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"strings"
 
@@ -25,6 +26,8 @@ type Request struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the version that the upload replaces.
 	KeepsPublicPatterns bool
+	// BeforeCommit, unless nil, runs once the copies are durable and the source is checked. Its error aborts the upload.
+	BeforeCommit func(context.Context, video.Version, *manifest.Manifest) error
 	// Period is nil if the video keeps its own.
 	Period *video.Period
 }
