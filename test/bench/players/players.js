@@ -9,17 +9,17 @@ export const SEGMENT_SECONDS = 4;
 
 // All settings are the defaults.
 export const players = {
-  "hls.js": ["hls.js/dist/hls.min.js", `const player = new Hls(); player.loadSource(hlsURL); player.attachMedia(video)`],
+  "hls.js": ["hls.js/dist/hls.min.js", `const player = new Hls({maxBufferSize: byteScale * Hls.DefaultConfig.maxBufferSize}); player.loadSource(hlsURL); player.attachMedia(video)`],
   "shaka": ["shaka-player/dist/shaka-player.compiled.js", `const player = new shaka.Player(); player.attach(video).then(() => player.load(hlsURL))`],
   "dash.js": ["dashjs/dist/modern/umd/dash.all.min.js", `dashjs.MediaPlayer().create().initialize(video, dashURL, true)`],
 };
 
 // The page counts its stalls in the variable stallSeconds.
-export function listPageFiles(player, hlsURL, dashURL) {
+export function listPageFiles(player, hlsURL, dashURL, byteScale = 1) {
   const [scriptPath, startScript] = players[player];
   return {
     "index.html": `<!doctype html><video id="video" muted autoplay></video><script src="player.js"></script><script>let stallSeconds = 0;
-      const hlsURL = "${hlsURL}", dashURL = "${dashURL}";
+      const hlsURL = "${hlsURL}", dashURL = "${dashURL}", byteScale = ${byteScale};
       setInterval(() => stallSeconds += video.currentTime > 1 && video.readyState < 3 ? 0.1 : 0, 100); ${startScript}</script>`,
     "player.js": fs.readFileSync(path.join("node_modules", scriptPath)),
   };
@@ -37,7 +37,7 @@ export function encodeMedia(segmentCount) {
 
 // A "free" box pads a segment to its rung's bitrate.
 export function padSegment(content, mbps) {
-  const body = Buffer.alloc(mbps * 1e6 / 8 * SEGMENT_SECONDS);
+  const body = Buffer.alloc(Math.round(mbps * 1e6 / 8 * SEGMENT_SECONDS));
   content.copy(body);
   body.write("free", body.writeUInt32BE(body.length - content.length, content.length));
   return body;
@@ -45,7 +45,7 @@ export function padSegment(content, mbps) {
 
 // Rung i has the files i/media.m3u8, i/init.mp4 and its segments.
 export function listPlaylists(rungMbps, segmentCount) {
-  const joinRungs = (format) => rungMbps.map((mbps, rung) => format(rung, mbps * 1e6)).join("");
+  const joinRungs = (format) => rungMbps.map((mbps, rung) => format(rung, Math.round(mbps * 1e6))).join("");
   const segments = Array.from({length: segmentCount}, (_, index) => `#EXTINF:${SEGMENT_SECONDS},\n${index + 1}.m4s\n`).join("");
   return {
     "master.m3u8": "#EXTM3U\n" + joinRungs((rung, bitrate) => `#EXT-X-STREAM-INF:BANDWIDTH=${bitrate},RESOLUTION=64x36,CODECS="avc1.42c00a"\n${rung}/media.m3u8\n`),

@@ -1,7 +1,7 @@
-// Plays a ladder in real players on a local cluster whose disks become too slow for a while, and prints each player's
-// rungs and stalls. It needs ffmpeg and chromium, and takes 7 minutes. The arguments after the binary are for `vodstore up`:
+// Adds real players to the audience of a smaller scenarios/overload-adaptive.yaml, and prints their rungs and stalls around
+// the overload. It needs ffmpeg and chromium, and takes 10 minutes. Further arguments are for `vodstore bench`:
 //
-//   npm install --no-package-lock && node shed.js ./vodstore [--policy full,no-shedding]
+//   npm install --no-package-lock && node shed.js ./vodstore ../../../scenarios/overload-adaptive.yaml [--policy full,no-shedding]
 import {execFileSync, spawn} from "node:child_process";
 import {once} from "node:events";
 import fs from "node:fs";
@@ -11,10 +11,15 @@ import path from "node:path";
 import {setTimeout as sleep} from "node:timers/promises";
 import {encodeMedia, launchBrowser, listPageFiles, listPlaylists, padSegment, players} from "./players.js";
 
-const RUNG_MBPS = [1.5, 3, 5, 8], LINK_MBPS = 60, SEGMENT_COUNT = 120, PAGES_PER_PLAYER = 4, PAGE_INTERVAL = 6;
-const OVERLOAD_START = 120, OVERLOAD_END = 240, RUN_END = 360;
-// On their top rung the 12 pages read 1 MB a second from each of the 12 disks.
-const NORMAL_BYTES_PER_SECOND = 4e6, SLOW_BYTES_PER_SECOND = 0.7e6;
+// Bitrates, links and the buffer of hls.js are scaled like the scenario's bytes.
+const BYTE_SCALE = 0.02, RUNG_MBPS = [1.5, 3, 5, 8, 15].map((mbps) => mbps * BYTE_SCALE), LINK_MBPS = 60 * BYTE_SCALE;
+const SEGMENT_COUNT = 240, PAGES_PER_PLAYER = 4, PAGE_INTERVAL = 4;
+// These count from the beginning of the load.
+const WARMUP = 135, OVERLOAD_START = WARMUP + 45, OVERLOAD_END = OVERLOAD_START + 150, RUN_END = OVERLOAD_END + 150;
+const OVERRIDES = `{byte_scale: ${BYTE_SCALE}, metadata_byte_scale: ${BYTE_SCALE}, viewers_per_disk: 30, duration: ${RUN_END - WARMUP + 10}s,
+  catalog: {groups: [{videos: 16, length: 20m, zipf: 0.1}]}, behavior: {resume_probability: 0.5}, windows: [], efficiency_window: slow,
+  fleet: [{servers: 13, fastest: 30ms, seek: 15ms, shift_fraction: 0.75, bytes_per_second: 65MB}],
+  faults: [{name: slow, at: ${OVERLOAD_START - WARMUP}s, duration: ${OVERLOAD_END - OVERLOAD_START}s, action: slow, target: storage, count: 13, factor: 2}]}`;
 
 function writePackage(directory) {
   const media = encodeMedia(SEGMENT_COUNT), playlists = listPlaylists(RUNG_MBPS, SEGMENT_COUNT);
@@ -28,19 +33,8 @@ function writePackage(directory) {
   fs.writeFileSync(path.join(directory, "master.m3u8"), playlists["master.m3u8"]);
 }
 
-async function callAPI(cluster, method, resource, body) {
-  const response = await fetch(`${cluster.gateways[0]}/v1/${resource}`, {
-    method, body: JSON.stringify(body), headers: {"Authorization": `Bearer ${cluster.token}`, "Content-Type": "application/json"},
-  });
-  if (!response.ok) throw new Error(`${method} ${resource}: ${response.status} ${await response.text()}`);
-  return response;
-}
-
-const setDiskSpeed = (cluster, bytesPerSecond) => Promise.all(cluster.processes.filter(({role}) => role === "storage").map(({name}) =>
-  callAPI(cluster, "PUT", `nodes/${name}/injection`, {channels: 1, shift_ms: 8, exp_mean_ms: 2, bytes_per_second: bytesPerSecond})));
-
 async function playVideo(browser, player, hlsURL, getSeconds) {
-  const files = listPageFiles(player, hlsURL, hlsURL.replace(/m3u8$/, "mpd")), requests = [];
+  const files = listPageFiles(player, hlsURL, hlsURL.replace(/m3u8$/, "mpd"), BYTE_SCALE), requests = [];
   const server = http.createServer((request, response) => response.end(files[request.url.slice(1)])).listen(0, "127.0.0.1");
   await once(server, "listening");
   const context = await browser.createBrowserContext(), page = await context.newPage();
@@ -61,31 +55,27 @@ async function playVideo(browser, player, hlsURL, getSeconds) {
   };
 }
 
-const [executable, ...flags] = process.argv.slice(2), directory = fs.mkdtempSync(path.join(os.tmpdir(), "shed-"));
-const clusterFile = path.join(directory, "cluster/cluster.json");
-const up = spawn(executable, ["up", "--dir", path.dirname(clusterFile), "--storage-nodes", "12", "--gateways", "2", "--allow-injection",
-  "--cache-bytes", "0", "--storage-cache-bytes", "12MB", ...flags], {stdio: ["ignore", "ignore", "inherit"]});
-const exited = once(up, "exit"), browser = await launchBrowser();
+const [executable, scenarioPath, ...flags] = process.argv.slice(2), directory = fs.mkdtempSync(path.join(os.tmpdir(), "shed-"));
+writePackage(path.join(directory, "package"));
+const bench = spawn(executable, ["bench", scenarioPath, "--set", OVERRIDES, "--cluster-dir", path.join(directory, "cluster"), ...flags], {stdio: ["ignore", "inherit", "pipe"]});
+const exited = once(bench, "exit"), browser = await launchBrowser();
 try {
-  writePackage(path.join(directory, "package"));
-  while (!fs.existsSync(clusterFile) && up.exitCode === null) await sleep(200);
-  const cluster = JSON.parse(fs.readFileSync(clusterFile));
-  execFileSync(executable, ["upload", "--gateway", cluster.gateways[0], "--token", cluster.token, "ladder", path.join(directory, "package")]);
-  const playbackPath = (await (await callAPI(cluster, "GET", "videos/ladder")).json()).playback_path;
-  await setDiskSpeed(cluster, NORMAL_BYTES_PER_SECOND);
+  await Promise.race([
+    new Promise((resolve) => bench.stderr.on("data", (text) => (process.stderr.write(text), text).includes("starting the load") && resolve())),
+    exited.then(() => Promise.reject(new Error("the benchmark has ended before its load"))),
+  ]);
   const startedAt = Date.now(), getSeconds = () => (Date.now() - startedAt) / 1000, names = Object.keys(players), pages = [];
+  const {gateways, token} = JSON.parse(fs.readFileSync(path.join(directory, "cluster/cluster.json")));
+  const record = execFileSync(executable, ["upload", "--json", "--gateway", gateways[0], "--token", token, "ladder", path.join(directory, "package")]);
   for (let index = 0; index < PAGES_PER_PLAYER * names.length; index++) {
-    pages.push(playVideo(browser, names[index % names.length], cluster.gateways[index % 2] + playbackPath, getSeconds));
+    pages.push(playVideo(browser, names[index % names.length], gateways[index % gateways.length] + JSON.parse(record).playback_path, getSeconds));
     await sleep(1000 * PAGE_INTERVAL);
   }
-  await sleep(1000 * (OVERLOAD_START - getSeconds()));
-  await setDiskSpeed(cluster, SLOW_BYTES_PER_SECOND);
-  await sleep(1000 * (OVERLOAD_END - getSeconds()));
-  await setDiskSpeed(cluster, NORMAL_BYTES_PER_SECOND);
   console.table((await Promise.all(pages)).sort((a, b) => a.player.localeCompare(b.player)));
+  await exited;
 } finally {
   await browser.close();
-  up.kill();
+  bench.kill();
   await exited;
   fs.rmSync(directory, {recursive: true});
 }

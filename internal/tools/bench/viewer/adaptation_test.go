@@ -107,3 +107,18 @@ func TestLostBitrateIsReportedAndFailsTheRun(t *testing.T) {
 	require.Zero(t, result.Windows[0].Summary.BitrateLoss)
 	require.InEpsilon(t, 15, result.Windows[0].Summary.PlayedMbps, 0.03)
 }
+
+// These are the conditions hold-4s to hold-6s. The real Shaka Player ignores them, and obeys CMSD instead.
+func TestAdaptivePlayersMatchRealOnesUnderAGatewaysPacing(t *testing.T) {
+	for c, realReactions := range map[condition][2]reaction{
+		{mbps: 15}: {{9.3, 21, 44}, {15, -1, 0}},
+		{mbps: 12}: {{8.8, 15, 52}, {12.9, 63, 18}},
+		{mbps: 10}: {{8.6, 12, 40}, {10.5, 39, 15}},
+	} {
+		for index, player := range []scenario.Player{adaptivePlayers[0], adaptivePlayers[2]} {
+			measured, _ := c.measureReaction(t, player)
+			assert.InDelta(t, realReactions[index].mbps, measured.mbps, 2, "%s %+v", player.Adaptation, c)
+			assert.InDelta(t, realReactions[index].downSeconds, measured.downSeconds, 12, "%s %+v", player.Adaptation, c)
+		}
+	}
+}
