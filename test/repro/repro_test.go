@@ -44,6 +44,9 @@ func TestScripts(t *testing.T) {
 			if strings.Contains(string(source), "OLD_BINARY") && os.Getenv("OLD_BINARY") == "" {
 				t.Skip("needs OLD_BINARY, the absolute path of the executable of v0.6.0")
 			}
+			if strings.Contains(string(source), `environ["PREVIOUS_BINARY"]`) && os.Getenv("PREVIOUS_BINARY") == "" {
+				t.Skip("needs PREVIOUS_BINARY, the absolute path of the executable of v0.7.0")
+			}
 			command := exec.CommandContext(t.Context(), path, executable)
 			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "SOURCE_DIR="+testcluster.GetModuleDirectory(), "PYTHONDONTWRITEBYTECODE=1")
 			if filepath.Dir(path) != "adoption" { // The other harnesses format no directories.

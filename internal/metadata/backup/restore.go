@@ -19,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const writesPerShard = 4
@@ -72,7 +73,7 @@ func restoreBackup(ctx context.Context, client *catalog.Catalog, clusterID strin
 			if batch.ShardIndex != 0 && (strings.HasPrefix(entry.Key, schema.RemovedNodePrefix) || strings.HasPrefix(entry.Key, schema.DirectoriesPrefix)) {
 				continue
 			}
-			if err := loader.add(routeKey(client, entry.Key, batch.ShardIndex), entry); err != nil {
+			if err := loader.add(routeKey(client, entry.Key, batch.ShardIndex), resetFormatLevel(entry)); err != nil {
 				return err
 			}
 		}
@@ -147,6 +148,16 @@ func markRestore(ctx context.Context, shard *kv.Shard, marker string) error {
 
 func newNotEmptyError(shard *kv.Shard, entry *mvccpb.KeyValue) error {
 	return fmt.Errorf("shard %d has key %q, expected an empty catalog: stop all other nodes and initialize empty data directories", shard.Index, entry.Key)
+}
+
+// resetFormatLevel keeps a registration from before an upgrade from disabling the trash. A node that runs registers its own level again.
+func resetFormatLevel(entry backupEntry) backupEntry {
+	var node cluster.Node
+	if strings.HasPrefix(entry.Key, schema.NodePrefix) && schema.DecodeValue(&mvccpb.KeyValue{Value: entry.Value}, &node) == nil && node.FormatLevel < cluster.FormatLevel {
+		node.FormatLevel = cluster.FormatLevel
+		entry.Value = []byte(schema.EncodeValue(node))
+	}
+	return entry
 }
 
 // routeKey returns the shard for a backed-up key that was in shard oldIndex.

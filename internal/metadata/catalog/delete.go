@@ -92,19 +92,19 @@ func (c *Catalog) removeDeletedPremiere(ctx context.Context, id string, followsO
 }
 
 func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
-	if d.action.TrashRetention > 0 {
-		if isSupported, err := d.isUpgradeComplete(ctx); err != nil {
-			return nil, err
-		} else if !isSupported {
-			d.action.TrashRetention = 0
-		}
-	}
 	state, err := d.getShard(d.id).readCurrentState(ctx, d.id)
 	if d.isDuringRebuild = errors.Is(err, registry.ErrRebuilding) && d.precondition == (video.Precondition{}); d.isDuringRebuild {
 		state, err = d.getShard(d.id).readCurrentState(bypassRebuildGate(ctx), d.id)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if d.action.TrashRetention > 0 && state.TrashOrder == 0 { // An erasure would include the trash.
+		if isSupported, err := d.isUpgradeComplete(ctx); err != nil {
+			return nil, err
+		} else if !isSupported {
+			d.action.TrashRetention = 0
+		}
 	}
 	// After a rebuild, a node that it did not read may have a version of the ID.
 	action := d.action
