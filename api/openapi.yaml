@@ -175,7 +175,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/VideoID"}, {$ref: "#/components/parameters/Version"}]
     delete:
       operationId: purgeVersion
-      summary: Purge one retained version; the current one gets 409
+      summary: Purge one retained version; the current one, and one in the trash, get 409
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200":

@@ -55,7 +55,7 @@ func (w *workload) checkCollection(t *testing.T) {
 	var group errgroup.Group
 	group.SetLimit(8)
 	for _, past := range w.history.list() {
-		if past.Kind == kindUpload && !ids[past.ID] {
+		if (past.Kind == kindUpload || past.Kind == kindTrackAddition) && !ids[past.ID] {
 			ids[past.ID] = true
 			gateway := w.gateways[len(ids)%len(w.gateways)]
 			group.Go(func() error {

@@ -40,6 +40,10 @@ func (a versionAccess) reportsReplacement(replaced uploadSet) bool {
 	return a.replaced&replaced != 0
 }
 
+func (s versionState) isTrashed(target uploadSet) bool {
+	return slices.ContainsFunc(s.trash[:], func(deleted struct{ current, stored uploadSet }) bool { return deleted.stored&target != 0 })
+}
+
 // applyWrite returns the specified status of a write and the state after it. 0 stands for success.
 func (s versionState) applyWrite(write versionAccess) (status int, next versionState) {
 	switch kind := write.source.Kind; {
@@ -61,7 +65,7 @@ func (s versionState) applyWrite(write versionAccess) (status int, next versionS
 		copy(next.trash[:], s.trash[1:])
 		next.current, next.stored = s.trash[0].current, s.trash[0].stored
 		return 0, next
-	case kind == kindPurge && s.current == write.target:
+	case kind == kindPurge && (s.current == write.target || s.isTrashed(write.target)):
 		return http.StatusConflict, s
 	case kind == kindPurge:
 		return 0, versionState{s.current, s.stored &^ write.target, s.hidden, s.trash}
@@ -83,7 +87,11 @@ func (s versionState) listSuccessors(request versionAccess) []any {
 		case write.isSuccess():
 			isLegal = status == 0 && (len(write.Records) == 0 || request.reportsReplacement(s.current&^next.current) && (write.Kind != kindUndelete || next.current == request.target))
 		case write.Status/100 == 4:
-			isLegal = status == write.Status
+			// The state omits the trash of the other IDs.
+			mayBeTrashed := write.Kind == kindPurge && s.stored&request.target == 0 && !strings.Contains(write.ID, restoredPurpose)
+			if isLegal = status == write.Status || mayBeTrashed && write.Status == http.StatusConflict; isLegal {
+				next = s
+			}
 		default: // The outcome is unknown.
 			return []any{s, next}
 		}

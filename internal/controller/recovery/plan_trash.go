@@ -100,9 +100,6 @@ func (v *mergedVersion) setDeletion(record *video.Record) {
 		if v.record != nil {
 			record.Generation = max(record.Generation, v.record.Generation+1)
 		}
-		if !v.deletion.IsZero() && record.LinksUntil == 0 {
-			record.LinksUntil = record.GetCommitOrder()
-		}
 		v.reorderedRecord = record
 	}
 }

@@ -24,6 +24,7 @@ var statusByError = []struct {
 	{catalog.ErrRepeated, http.StatusConflict},
 	{catalog.ErrOutcomeUnknown, http.StatusConflict},
 	{catalog.ErrUpgradeIncomplete, http.StatusConflict},
+	{catalog.ErrVersionTrashed, http.StatusConflict},
 	{videostate.ErrIDInUse, http.StatusConflict},
 	{changelog.ErrCursorExpired, http.StatusGone},
 	{changelog.ErrInvalidCursor, http.StatusBadRequest},

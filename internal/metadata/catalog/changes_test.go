@@ -177,3 +177,14 @@ func TestDeleteThatAnEarlierReleaseQueuedIsFinished(t *testing.T) {
 	require.ErrorIs(t, err, kv.ErrNotFound)
 	require.Equal(t, []string{catalog.EventVersionPurged}, listDueEvents(t, store))
 }
+
+func TestPurgeOfAVersionInTheTrashIsRefused(t *testing.T) {
+	t.Parallel()
+	store := catalogtest.Open(t, catalogtest.StartCredentials(t, 1))
+	store.SetTrashRetention(time.Hour)
+	replaced := commitNewVersion(t, store, "pilot")
+	commitNewVersion(t, store, "pilot")
+	require.NoError(t, store.DeleteVideo(t.Context(), "pilot"))
+	_, err := store.PurgeRetainedVersions(t.Context(), "pilot", &replaced.Version, video.Precondition{})
+	require.ErrorIs(t, err, catalog.ErrVersionTrashed)
+}

@@ -80,6 +80,12 @@ func listVersionReads(reference video.Reference) []clientv3.Op {
 	}
 }
 
+// listSiblingReads is listVersionReads for every sibling of the version.
+func listSiblingReads(reference video.Reference) []clientv3.Op {
+	suffix := reference.ID + "/" + reference.Version.String()[:2*video.SiblingPrefixBytes]
+	return []clientv3.Op{clientv3.OpGet(schema.ReplacedPrefix+suffix, clientv3.WithPrefix()), clientv3.OpGet(schema.ExtrasPrefix+suffix, clientv3.WithPrefix())}
+}
+
 // readCurrentState reads the current version with its extra copies.
 func (s *shard) readCurrentState(ctx context.Context, id string) (*storedState, error) {
 	return s.readStateKeys(ctx, id, append(listStateReads(id), clientv3.OpGet(schema.ExtrasPrefix+id+"/", clientv3.WithPrefix()))...)
@@ -142,8 +148,11 @@ func (s *storedState) decodeVersion(version video.Version) (*storedVersion, erro
 	return decodeVersion(s.records[version], s.extras)
 }
 
-// describeVersion is decodeVersion with what a retained version takes from its video.
+// describeVersion is decodeVersion with what a retained version takes from its video. A sibling replaces an absent version.
 func (s *storedState) describeVersion(version video.Version) (*video.Placement, error) {
+	if sibling := s.FindSibling(version); s.records[version] == nil && sibling != nil {
+		version = sibling.Version
+	}
 	stored, err := s.decodeVersion(version)
 	if err != nil {
 		return nil, err
@@ -192,6 +201,8 @@ func (c *Catalog) newCommand(ctx context.Context, action videostate.Action, prec
 
 // prepareCommand is the only source of changes to a video's records, apart from moves and rebuilds.
 func (s *storedState) prepareCommand(command videostate.Command) (transition, error) {
+	isStaging := video.IsStagingID(s.ID)
+	command.NeedsNotices = command.NeedsNotices && !isStaging
 	next, result, events, err := videostate.Apply(s.State, command)
 	if errors.Is(err, videostate.ErrNotFound) {
 		err = notFoundError{err}
@@ -200,6 +211,9 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 		return transition{State: next}, err
 	}
 	prepared := &change{changes: events.Changes, markers: MarkerBatch{VideoID: s.ID, Markers: events.Markers, Homes: events.Homes}}
+	if isStaging {
+		prepared.changes = nil
+	}
 	if _, isRemoval := command.Action.(videostate.Remove); !isRemoval { // The batches of a purge must not conflict with uploads.
 		prepared.conditions = s.areUnchanged()
 	}
@@ -209,7 +223,9 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 			return transition{}, err
 		}
 		prepared.conditions = append(prepared.conditions, stored.isUnchanged())
-		prepared.operations = append(append(prepared.operations, retirePlacement(&stored.Placement, removal.Order, command.Now)...), putRestriction(Restriction{Reference: stored.Reference()}))
+		if prepared.operations = append(prepared.operations, retirePlacement(&stored.Placement, removal.Order, command.Now)...); !isStaging {
+			prepared.operations = append(prepared.operations, putRestriction(Restriction{Reference: stored.Reference()}))
+		}
 	}
 	s.addRecordWrites(prepared, &next, len(events.Removals) > 0)
 	if _, isDelete := command.Action.(videostate.Delete); isDelete { // Each delete writes the key, which guards the video in a rebuild.

@@ -82,7 +82,7 @@ func countThrough(sortedIDs []string, last string) int {
 
 func (s *shard) listVideoIDs(ctx context.Context, after string, limit int, isMatch func(id, sourceName string) bool) (ids, matchedIDs []string, err error) {
 	keys := kv.GetPrefixRange(schema.CurrentPrefix)
-	keys.Start += after + "\x00"
+	keys.Start += max(after, video.StagingEnd) + "\x00"
 	entries, err := s.readPage(ctx, keys.NewRequest(), limit)
 	ids = make([]string, len(entries))
 	for index, entry := range entries {

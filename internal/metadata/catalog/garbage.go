@@ -112,7 +112,9 @@ func (c *Catalog) ScanReplaced(ctx context.Context, shardIndex int, visit func(r
 		}
 		return err
 	}
-	err := c.shards[shardIndex].Scan(ctx, schema.ReplacedPrefix, func(entry *mvccpb.KeyValue) (err error) {
+	keys := kv.GetPrefixRange(schema.ReplacedPrefix)
+	keys.Start += video.StagingEnd // The versions of a staging ID never expire.
+	err := c.shards[shardIndex].ScanRange(ctx, keys, func(entry *mvccpb.KeyValue) (err error) {
 		record := &video.Record{}
 		if err := schema.DecodeRecord(entry, record); err != nil {
 			return err

@@ -21,6 +21,11 @@ const MaxListLimit = 10_000
 // ListVideos returns, in ID order, up to limit current versions whose ID starts with prefix and is
 // greater than after.
 func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit int) ([]*video.Placement, error) {
+	return c.listRecords(ctx, max(after, video.StagingEnd), prefix, limit)
+}
+
+// listRecords is ListVideos that includes staging IDs.
+func (c *Catalog) listRecords(ctx context.Context, after, prefix string, limit int) ([]*video.Placement, error) {
 	if limit < 1 || limit > MaxListLimit {
 		return nil, fmt.Errorf("list videos: limit is %d, expected 1 to %d", limit, MaxListLimit)
 	}

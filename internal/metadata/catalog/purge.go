@@ -28,6 +28,9 @@ const (
 // ErrVersionCurrent means that a version cannot be purged, because it is the current one.
 var ErrVersionCurrent = errors.New("it is the current version")
 
+// ErrVersionTrashed refuses a purge that an undelete would undo.
+var ErrVersionTrashed = errors.New("it is in the trash: erase that, or undelete the video first")
+
 // Purge describes a client's purge of retained versions.
 type Purge struct {
 	// Count and FragmentBytes are the sums over the purged records.
@@ -107,6 +110,8 @@ func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVe
 				return nil, newVideoNotFoundError(id)
 			case publicVersion != nil && current != nil && current.GetPublicVersion() == *publicVersion:
 				return nil, newVersionCurrentError(current)
+			case publicVersion != nil && slices.ContainsFunc(state.selectRetained(state.IsTrashed), func(record *video.Record) bool { return record.GetPublicVersion() == *publicVersion }):
+				return nil, fmt.Errorf("cannot purge version %s of video %q: %w", publicVersion, id, ErrVersionTrashed)
 			}
 			return retained, precondition.Check(current)
 		})

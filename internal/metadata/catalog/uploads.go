@@ -136,7 +136,7 @@ func subtractCopies(copies, excluded []video.Copy) []video.Copy {
 
 // BeginUpload registers the copies that an upload is about to write.
 func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, copies []video.Copy) error {
-	if err := video.ValidateID(reference.ID); err != nil {
+	if err := video.ValidateStoredID(reference.ID); err != nil {
 		return err
 	}
 	deadline := c.Now().Add(uploadTimeout)
@@ -266,7 +266,7 @@ func validateNewRecord(record *video.Record) error {
 			return fmt.Errorf("record of video %q has Homes[%d] = %+v, expected a whole copy of fragment %d on a distinct node", record.ID, index, home, index)
 		}
 	}
-	return video.ValidateID(record.ID)
+	return video.ValidateStoredID(record.ID)
 }
 
 // AbortUpload retires the copies of a pending upload. It returns ErrUploadCommitted if a commit

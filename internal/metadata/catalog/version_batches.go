@@ -20,7 +20,7 @@ func (c *Catalog) GetVersions(ctx context.Context, shardIndex int, references []
 	for batch := range slices.Chunk(references, versionsPerRead) {
 		var operations []clientv3.Op
 		for _, reference := range batch {
-			operations = slices.Concat(operations, listStateReads(reference.ID), listVersionReads(reference))
+			operations = slices.Concat(operations, listStateReads(reference.ID), listSiblingReads(reference))
 		}
 		results, err := c.shards[shardIndex].readComplete(ctx, operations...)
 		if err != nil {

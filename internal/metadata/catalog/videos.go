@@ -36,8 +36,9 @@ func (c *Catalog) readCurrentVersion(ctx context.Context, id string, otherReads 
 }
 
 // GetVersion returns a current or replaced version with the availability of its video, or ErrNotFound.
+// For a version that another site has named, it returns the local copy.
 func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
-	state, err := c.getShard(reference.ID).readState(ctx, reference.ID, reference.Version)
+	state, err := c.getShard(reference.ID).readStateKeys(ctx, reference.ID, append(listStateReads(reference.ID), listSiblingReads(reference)...)...)
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,9 @@ func (a Rollback) apply(t *transition) error {
 		return err
 	}
 	restored := *target
-	restored.ExpiresAt = time.Time{}
+	if restored.ExpiresAt = (time.Time{}); t.TrashOrder > 0 { // That of an adopted version could admit the links of a deleted video.
+		restored.FirstCreatedAt = t.Current.FirstCreatedAt
+	}
 	t.inheritFromCurrent(&restored)
 	t.setCurrent(OperationRollback, &restored, a.RetainReplacedFor)
 	return nil
@@ -142,7 +144,7 @@ func (a Adopt) apply(t *transition) error {
 		return nil
 	}
 	if t.orderCreation(&record); current != nil {
-		if record.LinksUntil = current.LinksUntil; !current.Availability.IsZero() {
+		if record.LinkGaps = current.LinkGaps; !current.Availability.IsZero() {
 			record.Availability = current.Availability
 		}
 	} else if first := a.Record.FirstCreatedAt; first.IsZero() && t.TrashOrder == 0 || schema.EncodeTime(first) > t.GetLastOrder() {

@@ -21,15 +21,13 @@ type uploadedVersion struct {
 	createdAt time.Time
 	video     *modelVideo
 	isRemoved bool
-	// mayLoseLinks means that it was uploaded after an undelete, and that its video was deleted again.
-	mayLoseLinks, followsUndelete bool
 }
 
 // modelVideo is the versions from a first upload on.
 type modelVideo struct {
-	current                          *uploadedVersion
-	availability                     video.Availability
-	isTrashed, isErased, wasRestored bool
+	current             *uploadedVersion
+	availability        video.Availability
+	isTrashed, isErased bool
 }
 
 type history struct {
@@ -95,7 +93,7 @@ func (h *history) uploadVersion() {
 	}
 	_, err := h.applyAction(upload)
 	require.NoError(h, err)
-	h.live.current = &uploadedVersion{version: upload.Record.Version, createdAt: h.state.Current.CreatedAt, video: h.live, followsUndelete: h.live.wasRestored}
+	h.live.current = &uploadedVersion{version: upload.Record.Version, createdAt: h.state.Current.CreatedAt, video: h.live}
 	h.versions = append(h.versions, h.live.current)
 }
 
@@ -110,7 +108,6 @@ func (h *history) deleteVideo() {
 		h.live.isTrashed, h.live.current.isRemoved = true, action.TrashRetention == 0
 	}
 	for _, uploaded := range h.versions {
-		uploaded.mayLoseLinks = uploaded.followsUndelete
 		uploaded.video.isErased = uploaded.video.isErased || action.TrashRetention == 0 && len(events.Changes) > 0
 	}
 	h.live = nil
@@ -124,7 +121,7 @@ func (h *history) undeleteVersion(target *uploadedVersion) {
 		require.ErrorIs(h, err, videostate.ErrNotFound)
 	default:
 		require.NoError(h, err)
-		h.live, target.video.isTrashed, target.video.wasRestored = target.video, false, true
+		h.live, target.video.isTrashed = target.video, false
 	}
 }
 
@@ -175,7 +172,7 @@ func (h *history) compareWithModel() {
 		require.Equal(h, h.live.availability, h.state.Current.Availability)
 	}
 	for index, uploaded := range h.versions {
-		if acceptsLink := h.state.AcceptsLink(uploaded.createdAt); acceptsLink || !uploaded.mayLoseLinks {
+		if acceptsLink := h.state.AcceptsLink(uploaded.createdAt); acceptsLink || h.state.Current == nil || h.state.Current.LinkGaps[3].Last == 0 { // Gaps may have been joined.
 			require.Equal(h, uploaded.video == h.live, acceptsLink, "link of version %d", index)
 		}
 		record := h.state.FindRetained(uploaded.version)

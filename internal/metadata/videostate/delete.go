@@ -45,10 +45,6 @@ func (a Delete) moveToTrash(t *transition, order uint64) {
 			trashed.OrderAfter(t.Current, schema.DecodeTime(order))
 		}
 		order = max(order, trashed.GetMaxPlacementOrder())
-		// Otherwise another video has had the ID meanwhile, whose paths an undelete must not restore.
-		if t.TrashOrder == 0 || schema.EncodeTime(trashed.FirstCreatedAt) > t.TrashOrder || trashed.LinksUntil == t.TrashOrder {
-			trashed.LinksUntil = order
-		}
 		trashed.Deletion, trashed.ExpiresAt = video.Deletion{DeletedAt: t.Now.UTC(), Actor: t.Actor}, t.Now.Add(a.TrashRetention)
 		t.replaceRetained(trashed.Version, &trashed)
 		t.Markers, notice = []video.Marker{NewRecordMarker(&trashed)}, t.newNotice(EventVideoDeleted, &trashed, order)
@@ -72,6 +68,9 @@ func (a Undelete) apply(t *transition) error {
 	}
 	restored := *target
 	restored.Deletion, restored.ExpiresAt = video.Deletion{}, time.Time{}
+	if t.TrashOrder > target.GetMaxPlacementOrder() { // A later delete may be that of another video.
+		restored.LinkGaps.Add(video.OrderRange{After: target.GetCommitOrder(), Last: t.TrashOrder})
+	}
 	restored.OrderAfter(&video.Record{Generation: t.GetLastOrder()}, t.Now)
 	t.setCurrent(OperationUndelete, &restored, 0)
 	return nil

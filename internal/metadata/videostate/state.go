@@ -28,6 +28,19 @@ func (s *State) FindRetained(version video.Version) *video.Record {
 	return nil
 }
 
+// FindSibling returns the record that is version or its copy, or nil. It ignores erased records.
+func (s *State) FindSibling(version video.Version) *video.Record {
+	if s.Current != nil && s.Current.Version.IsSibling(version) {
+		return s.Current
+	}
+	for _, record := range s.Retained {
+		if record.Version.IsSibling(version) && !s.IsErased(record) {
+			return record
+		}
+	}
+	return nil
+}
+
 // IsErased reports whether a delete without the trash covers retained, which then awaits its removal.
 func (s *State) IsErased(retained *video.Record) bool {
 	if s.Current == nil {
@@ -72,7 +85,7 @@ func (s *State) AcceptsLink(createdAt time.Time) bool {
 		return s.Current != nil
 	}
 	order := schema.EncodeTime(createdAt)
-	return order > s.ErasureOrder && !createdAt.Before(s.Current.FirstCreatedAt) && (order > s.TrashOrder || order <= s.Current.LinksUntil)
+	return order > s.ErasureOrder && !createdAt.Before(s.Current.FirstCreatedAt) && !s.Current.LinkGaps.Contains(order)
 }
 
 // replaceRetained removes the record of version, and adds the records that are not nil.

@@ -1,0 +1,39 @@
+package video
+
+import (
+	"bytes"
+	"time"
+)
+
+// SiblingPrefixBytes is the part of a Version that the copies of one upload on all sites share. The rest makes the
+// files of each attempt to mirror it distinct (journal/second-site.md).
+const SiblingPrefixBytes = 10
+
+// NewSibling returns the Version of a new copy of v on another site.
+func (v Version) NewSibling() Version {
+	sibling := NewVersion()
+	copy(sibling[:SiblingPrefixBytes], v[:])
+	return sibling
+}
+
+// IsSibling reports whether v and other, which are of one video ID, are equal or copies of one upload.
+func (v Version) IsSibling(other Version) bool {
+	return bytes.Equal(v[:SiblingPrefixBytes], other[:SiblingPrefixBytes])
+}
+
+// Site is the role of a cluster among those that mirror one library. The zero value is a primary. It is a stored format.
+type Site struct {
+	IsStandby bool `cbor:"1,keyasint,omitempty"`
+	// Epoch increases with each promotion.
+	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// PeerID is the cluster that a standby follows, or that a primary has followed until its promotion.
+	PeerID string `cbor:"3,keyasint,omitempty"`
+	// Since is the time of a primary's promotion, or one before which a standby has every takedown.
+	Since time.Time `cbor:"4,keyasint,omitzero"`
+	// MirroredUntil is a time of the peer's clock. A primary has all that the peer wrote before it, except the bytes of uploads.
+	MirroredUntil time.Time `cbor:"5,keyasint,omitzero"`
+	// Lease is how long a standby serves viewers without news of takedowns.
+	Lease time.Duration `cbor:"6,keyasint,omitempty"`
+	// NeedsMerge means that a standby was the primary, and may have writes that its successor lacks.
+	NeedsMerge bool `cbor:"7,keyasint,omitempty"`
+}
