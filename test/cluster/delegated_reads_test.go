@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -125,5 +127,24 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		for path, body := range bodies.Range {
 			require.True(t, bytes.Equal(owner.get(t, path.(string)).requireStatus(t, http.StatusOK).body, body.([]byte)), path)
 		}
+	})
+
+	t.Run("a request that shares a delegated read outlasts its failure", func(t *testing.T) {
+		content := generateContent(5, segmentBytes)
+		record, sender := owner.upload(t, "paused", content), selectSender(0)
+		forwardedPath, ownPath := owner.startStream(t, record)[0], sender.startStream(t, record)[0]
+		signalHomes := func(signal syscall.Signal) {
+			for _, holders := range record.Fragments[:video.ParityFragments+1] {
+				require.NoError(t, owner.Signal(holders[0], signal))
+			}
+		}
+		signalHomes(syscall.SIGSTOP)
+		var group sync.WaitGroup
+		group.Go(func() { assert.Equal(t, http.StatusOK, sender.get(t, forwardedPath).status) })
+		time.Sleep(30 * time.Millisecond) // The delegated read has begun, and the pause is not noticed yet.
+		group.Go(func() { assert.True(t, bytes.Equal(content, sender.get(t, ownPath).body)) })
+		time.Sleep(2 * time.Second)
+		signalHomes(syscall.SIGCONT)
+		group.Wait()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -115,13 +116,19 @@ func (r *Reader) sampleExtras(index *selection.CopyIndex, objectIndex int) []vid
 	return index.AppendReplicas(sample, objectIndex)
 }
 
-// newLayout returns a Layout without a manifest, whose Offsets are set only where this read uses them.
+// sparseLayouts saves a long ladder's reads 100 kB of garbage each.
+var sparseLayouts = sync.Pool{New: func() any { return new(Layout) }}
+
+// newLayout returns a Layout from sparseLayouts. It has no manifest, and its Offsets are valid only where this read uses them.
 func (a *Assignment) newLayout() (*Layout, error) {
 	end := a.ObjectIndex + len(a.BlockLengths)
 	if a.ObjectIndex < 0 || len(a.BlockLengths) == 0 || max(end, a.Sequence.End) > manifest.MaxObjectCount {
 		return nil, fmt.Errorf("invalid assignment: object_index=%d block_count=%d sequence_end=%d", a.ObjectIndex, len(a.BlockLengths), a.Sequence.End)
 	}
-	layout := &Layout{Offsets: make([]int64, max(end, a.Sequence.End)+1)}
+	layout := sparseLayouts.Get().(*Layout)
+	count := max(end, a.Sequence.End) + 1
+	layout.Offsets = slices.Grow(layout.Offsets[:0], count)[:count]
+	layout.Offsets[0] = 0
 	for index, offset := range a.RangeOffsets {
 		if 0 <= index && index < a.ObjectIndex {
 			layout.Offsets[index] = offset
@@ -155,6 +162,10 @@ func (r *Reader) ReadAssignment(ctx context.Context, assignment *Assignment, rec
 	if err != nil {
 		return nil, result, err
 	}
+	defer func() {
+		*layout = Layout{Offsets: layout.Offsets}
+		sparseLayouts.Put(layout)
+	}()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	source := &assignedPlacement{cancel: cancel}

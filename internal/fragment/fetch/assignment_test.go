@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,7 @@ func TestAssignmentLocatesBlocksAsTheManifestDoes(t *testing.T) {
 		require.Less(t, len(encoded), 2500)
 		var received Assignment
 		require.NoError(t, cbor.Unmarshal(encoded, &received))
+		sparseLayouts.Put(&Layout{Offsets: slices.Repeat([]int64{-1}, objectCount+1)})
 		sparse, err := received.newLayout()
 		require.NoError(t, err)
 		require.Equal(t, describeReads(layout, objectIndex), describeReads(sparse, objectIndex))

@@ -109,10 +109,10 @@ func (f *Forwarder) executeOrder(request *pendingRequest, order *ReadOrder) (res
 	}
 	result.Window = assignment.Window
 	key := segmentcache.NewKey(assignment.Version, assignment.ObjectIndex, assignment.Object)
-	entry, outcome, err := f.Cache.Get(ctx, key, deadline, func() (object *buffer.Buffer, err error) {
+	entry, outcome, err := f.Cache.Get(ctx, key, deadline, segmentcache.WithoutSharedErrors(func() (object *buffer.Buffer, err error) {
 		object, result.AssignmentResult, err = f.reader.ReadAssignment(ctx, assignment, receivedAt)
 		return object, err
-	})
+	}))
 	if err != nil {
 		return result, err
 	}

@@ -19,6 +19,22 @@ const joinTolerance = 500 * time.Millisecond
 
 var errAbandoned = errors.New("the request that started the read has ended")
 
+type unsharedError struct{ error }
+
+func (e unsharedError) Unwrap() error { return e.error }
+
+// WithoutSharedErrors is for a read that gives up sooner than others. After its failure, the requests that
+// have joined it start a read of their own.
+func WithoutSharedErrors(read ReadFunc) ReadFunc {
+	return func() (*buffer.Buffer, error) {
+		object, err := read()
+		if err != nil {
+			err = unsharedError{err}
+		}
+		return object, err
+	}
+}
+
 // Key identifies an object, or Length bytes at Offset of it.
 type Key struct {
 	Version               video.Version
@@ -83,7 +99,7 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 		shared.waiterCount++
 		c.mutex.Unlock()
 		entry, err := c.wait(ctx, shared)
-		if errors.Is(err, errAbandoned) {
+		if _, isUnshared := errors.AsType[unsharedError](err); isUnshared || errors.Is(err, errAbandoned) {
 			return c.Get(ctx, key, deadline, read)
 		}
 		return entry, Coalesced, err
