@@ -19,6 +19,8 @@ const (
 	// maxCheckInterval is the longest time for which a read waits without probing its servers.
 	maxCheckInterval = time.Second
 	minCheckInterval = 10 * time.Millisecond
+	// maxUrgentCheckDelay lets a start or a seek notice a paused node within 500 ms, even if it is hedged later.
+	maxUrgentCheckDelay = 300 * time.Millisecond
 	// A request that ends after minPlayerTimeout is probably repeated, so its windows stay queued.
 	minPlayerTimeout = 4 * time.Second
 	// pollInterval is how often a read that waits for unhealthy nodes looks for a newer placement.
@@ -284,6 +286,9 @@ func (o *operation) requestPrimaries(ctx context.Context, count int) {
 	}
 	if hedgeCount > 0 && reader.config.Policy.Hedging {
 		o.requestHedges(selection.ImmediateHedge, hedgeCount, now)
+	}
+	if o.readPriority.IsUrgent() {
+		delay = min(delay, maxUrgentCheckDelay)
 	}
 	o.timer.Reset(min(delay, maxCheckInterval))
 }
