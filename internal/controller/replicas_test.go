@@ -27,7 +27,7 @@ func TestReplicasFollowTheFleet(t *testing.T) {
 	for _, node := range c.nodes {
 		node.setSeekingDisk()
 	}
-	// Each video has one small run, which gets one replica. Nodes 13 to 15 hold no homes.
+	// Each video has one small run, which gets a replica and an alternate. Nodes 13 to 15 hold no homes.
 	section := schema.EncodeReplicaSection(&video.Placement{Runs: []video.Run{{Segments: video.ObjectRange{First: 1, Count: 150}, SegmentBytes: 64_000, IsAuxiliary: true}}})
 	require.NoError(t, backup.LoadRecords(t.Context(), c.catalog, func(yield func(*video.Record) bool) {
 		for index := range videoCount {
@@ -38,14 +38,17 @@ func TestReplicasFollowTheFleet(t *testing.T) {
 			}
 		}
 	}))
-	// waitForReplicas waits until every video has its replica, and node has from minCount to maxCount of them.
+	// waitForReplicas waits until every video has both on different nodes, and node has from minCount to maxCount of them.
 	waitForReplicas := func(node video.NodeID, minCount, maxCount int) {
 		t.Helper()
 		c.waitUntil(func(t *assert.CollectT) {
 			heldCount := 0
 			assert.NoError(t, c.catalog.ScanPlacements(c.t.Context(), 0, func(placement *video.Placement) error {
-				if assert.Len(t, placement.Extras, 1) && placement.Extras[0].Node == node {
-					heldCount++
+				if extras := placement.Extras; assert.Len(t, extras, 2) {
+					assert.True(t, extras[0].IsAlternate() != extras[1].IsAlternate() && extras[0].Node != extras[1].Node, "%v", extras)
+					if extras[0].Node == node || extras[1].Node == node {
+						heldCount++
+					}
 				}
 				return nil
 			}))
@@ -53,11 +56,11 @@ func TestReplicasFollowTheFleet(t *testing.T) {
 		})
 	}
 	c.startLeader()
-	waitForReplicas(13, 3, 4)
+	waitForReplicas(13, 6, 7)
 
 	added := c.addNode("")
 	c.update(added.setSeekingDisk)
-	waitForReplicas(added.ID, 3, 3)
+	waitForReplicas(added.ID, 6, 6)
 
 	c.drain(13)
 	c.setDown(true, 14)

@@ -102,7 +102,7 @@ func TestRoundingDoesNotStopTheMovesOfEqualReplicas(t *testing.T) {
 	}
 	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisks, 0), used)
 	for index := range video.NodeID(replicaCount) {
-		planner.considerReplica(&video.Placement{}, video.Copy{Node: 1 + index%(nodeCount-1)}, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1}})
+		planner.considerReplica(&video.Placement{Record: video.Record{ID: formatVideoID(int(index))}}, video.Copy{Node: 1 + index%(nodeCount-1)}, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1}})
 	}
 	require.Len(t, planner.planMoves(), replicaCount/nodeCount)
 }

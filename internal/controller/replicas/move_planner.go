@@ -104,13 +104,19 @@ func (p *movePlanner) keepDensest() {
 // planMoves returns the expansions first, and among equals those with the most load for each copied byte.
 func (p *movePlanner) planMoves() (moves []move) {
 	p.keepDensest()
+	moveIndexes := map[video.Reference][]int{}
 	for _, next := range p.candidates {
+		for _, index := range moveIndexes[next.reference] {
+			if isAlternative(moves[index].stored, next.stored) {
+				next.excluded = append(next.excluded, moves[index].target)
+			}
+		}
 		if next.target = p.chooseTarget(next); next.target != 0 {
 			p.used.addUsage(next.stored.Node, next.moved, -1)
 			p.used.addUsage(next.target, next.moved, 1)
 			p.receivedBytes[next.target] += next.moved.bytes
 			next.isExpansion = p.imbalances[next.moved.resource].isEmpty[next.target]
-			moves = append(moves, next.move)
+			moves, moveIndexes[next.reference] = append(moves, next.move), append(moveIndexes[next.reference], len(moves))
 		}
 	}
 	p.candidates = nil
@@ -124,7 +130,8 @@ func (p *movePlanner) planMoves() (moves []move) {
 func (p *movePlanner) chooseTarget(next moveCandidate) (best video.NodeID) {
 	kind, source := next.moved.resource, next.stored.Node
 	targets, found := p.listTargets(source, kind), &p.imbalances[kind]
-	bestLevel := found.meanLevel
+	const roundingMargin = 1 + 1e-6
+	bestLevel := roundingMargin * found.meanLevel
 	if found.isOverloaded[source] {
 		bestLevel *= imbalanceFactor
 	}
