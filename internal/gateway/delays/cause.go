@@ -29,8 +29,8 @@ func DescribeCause(d *api.Delay) string {
 		cause = "the gateway was not late with this segment"
 	case d.Error != "" && d.ReadSeconds == 0:
 	case d.LookupSeconds > max(d.ReadSeconds, waitSeconds):
-		cause = "finding and opening the video"
-	case waitSeconds > d.ReadSeconds:
+		cause = "waiting for admission, the stream's owner or the video's manifest"
+	case waitSeconds > d.ReadSeconds && (len(d.Servers) == 0 || !d.Servers[0].Unresponsive): // ReadSeconds omits a failed first attempt.
 		cause = "waiting for gateway memory or a shared read"
 	case len(d.Servers) == 0:
 		cause = "reading from storage nodes"
