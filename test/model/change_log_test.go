@@ -12,9 +12,9 @@ import (
 
 // changeFollower mirrors the current versions from the change log alone, after one listing.
 type changeFollower struct {
-	cursor   string // empty until the listing
-	issuedAt time.Time
-	current  map[string]video.Version
+	cursor  string    // empty until the listing
+	lostAt  time.Time // that of the simulation when the first cursor was issued
+	current map[string]video.Version
 }
 
 // readChangeLog publishes no write. It reports whether the follower has reached the end of the log.
@@ -22,7 +22,7 @@ func (c client) readChangeLog() bool {
 	follower := &c.follower
 	for follower.cursor != "" {
 		page, err := c.catalog.ListChanges(c.ctx, follower.cursor, changelog.Filter{}, 2)
-		if isExpired := errors.Is(err, changelog.ErrCursorExpired); isExpired != c.lostAt.After(follower.issuedAt) && (isExpired || err == nil) {
+		if isExpired := errors.Is(err, changelog.ErrCursorExpired); isExpired == c.lostAt.Equal(follower.lostAt) && (isExpired || err == nil) {
 			c.reportViolation("wrong answer: the cursor of the change log got %v, and the catalog was lost at %s", err, c.lostAt.Sub(c.startedAt))
 		} else if isExpired {
 			follower.cursor = ""
@@ -72,7 +72,7 @@ func (c client) checkChangeLog() {
 		c.reportViolation("wrong answer: the change log leads to %v, expected %v", c.follower.current, listed)
 	} else if c.follower.cursor == "" {
 		if page, err := c.catalog.ListChanges(c.ctx, changelog.CursorNow, changelog.Filter{}, 1); c.isAnswer(err) {
-			c.follower = changeFollower{cursor: page.Cursor, issuedAt: time.Now(), current: listed}
+			c.follower = changeFollower{cursor: page.Cursor, lostAt: c.lostAt, current: listed}
 		}
 	}
 }
