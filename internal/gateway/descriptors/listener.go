@@ -3,6 +3,7 @@ package descriptors
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -87,16 +88,24 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 // closeExcessConnections reports whether another connection fits.
 func (l *limitedListener) closeExcessConnections() bool {
+	for {
+		excess, hasRoom := l.takeExcessConnection()
+		if excess == nil {
+			return hasRoom
+		} else if encrypted, isTLS := excess.(*tls.Conn); isTLS {
+			excess = encrypted.NetConn() // Writing the alert could block.
+		}
+		excess.Close() // The descriptor must be free before the next connection takes one.
+	}
+}
+
+func (l *limitedListener) takeExcessConnection() (excess net.Conn, hasRoom bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.connections) >= l.maxCount {
-		oldest := l.idle.Front()
-		if oldest == nil || time.Since(oldest.Value.(idleConnection).since) < minIdleDuration {
-			return false
-		}
-		connection := l.idle.Remove(oldest).(idleConnection).Conn
-		delete(l.connections, connection)
-		go connection.Close() // With TLS, it writes an alert.
+	oldest, hasRoom := l.idle.Front(), len(l.connections) < l.maxCount
+	if !hasRoom && oldest != nil && time.Since(oldest.Value.(idleConnection).since) >= minIdleDuration {
+		excess = l.idle.Remove(oldest).(idleConnection).Conn
+		delete(l.connections, excess)
 	}
-	return true
+	return excess, hasRoom
 }
