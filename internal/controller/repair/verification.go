@@ -21,7 +21,7 @@ func (r *Repairer) ReportDamaged(server *health.Server) {
 			continue
 		}
 		r.config.Logger.Warn("damaged copy", "storage_node", server.Name, "video_id", damaged.VideoID, "copy", key.String())
-		if video.ValidateID(damaged.VideoID) == nil {
+		if video.ValidateStoredID(damaged.VideoID) == nil {
 			r.queue.push(&task{reference: video.Reference{ID: damaged.VideoID, Version: key.Version}, priority: priorityRepair, copyCount: 1})
 		} else {
 			r.isScanRequested.Store(true) // Only a scan can map a version to its video ID.
