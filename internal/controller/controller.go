@@ -132,6 +132,7 @@ func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
 	handleOnLeader(p, control.LoadViewCounts, (*leader).serveViewCounts)
 	p.shadow = &shadowPlanner{settings: settings, catalog: store, logger: base.Logger}
 	repeatStep.Handle(p.Mux, p.serveStep)
+	control.Procedure[control.GatewayReport, control.Empty](repeatReport).Handle(p.Mux, p.serveReport)
 	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
 	return p
 }
@@ -164,6 +165,7 @@ func (p *Process) RunTerms(ctx context.Context) error {
 	p.Ready.Store(true)
 	go p.catalog.KeepRegistration(ctx, self, fence, p.Logger)
 	go p.clock.Run(ctx)
+	go p.keepConnections(ctx)
 	defer p.shadow.loads.Wait()
 	if !p.clock.WaitUntilSynchronized(ctx) {
 		return ctx.Err()

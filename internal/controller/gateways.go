@@ -19,6 +19,8 @@ const (
 	// reloads the placement when a read finds a copy missing.
 	maxPendingChanges = 10_000
 	minNotifyInterval = 50 * time.Millisecond
+	// maxReportWait is how long a step waits for the gateways. Later reports count in the next step.
+	maxReportWait = 300 * time.Millisecond
 )
 
 func (s *peerSet) forEachGateway(visit func(*peer)) {
@@ -61,6 +63,47 @@ func (s *peerSet) publishChange(placement *video.Placement, isUrgent bool) {
 	})
 }
 
+// collectReports polls every gateway, and waits for those that have answered their previous poll.
+func (s *peerSet) collectReports(ctx context.Context, unreachableNodes []video.NodeID) {
+	var polls []chan struct{}
+	s.forEachGateway(func(gateway *peer) {
+		if gateway.awaitedPoll == nil {
+			if gateway.awaitedPoll = make(chan struct{}); gateway.FailureCount == 0 {
+				polls = append(polls, gateway.awaitedPoll)
+			}
+		}
+		gateway.unreachableNodes = unreachableNodes
+		loop.Signal(gateway.pollNow)
+	})
+	ctx, cancel := context.WithTimeout(ctx, maxReportWait)
+	defer cancel()
+	for _, poll := range polls {
+		select {
+		case <-poll:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *peerSet) finishPoll(gateway *peer, err error) {
+	s.recordPoll(gateway, err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if gateway.awaitedPoll != nil {
+		close(gateway.awaitedPoll)
+		gateway.awaitedPoll = nil
+	}
+}
+
+func (s *peerSet) readReport(gateway *peer) (*control.GatewayReport, error) {
+	encoded, err := callGateway(s, gateway, control.Procedure[control.GatewayPoll, control.EncodedGatewayReport](control.PollGateway))
+	if err != nil {
+		return nil, err
+	}
+	s.publishReport(encoded)
+	return control.DecodeGatewayReport(*encoded)
+}
+
 // pollGateway serves one gateway until it leaves the registry.
 func (s *peerSet) pollGateway(entry *peer, applyReport func(gatewayName string, report *control.GatewayReport)) {
 	registration := s.getRegistration(entry)
@@ -68,13 +111,13 @@ func (s *peerSet) pollGateway(entry *peer, applyReport func(gatewayName string, 
 		select {
 		case <-entry.ctx.Done():
 		case <-entry.pollNow:
-			report, err := callGateway(s, entry, control.PollGateway)
-			s.recordPoll(entry, err)
+			report, err := s.readReport(entry)
 			if err == nil {
 				entry.hasSecretsError.Store(report.HasSecretsError)
 				entry.uploadRefusal.Store(new(report.UploadRefusal))
 				applyReport(registration.Name, report)
 			}
+			s.finishPoll(entry, err)
 		case <-entry.notify:
 			_, _ = callGateway(s, entry, control.NotifyGateway) // The next poll repeats what failed.
 			wait.Sleep(entry.ctx, minNotifyInterval)

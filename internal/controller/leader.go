@@ -129,7 +129,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 		for _, added := range l.peers.setNodes(ctx, nodes, l.name) {
 			if added.Role == cluster.RoleController {
 				group.Go(func() { l.peers.pollStandby(added, l.fleet, resign) })
-				group.Go(func() { l.peers.sendSteps(added) })
+				group.Go(func() { l.peers.feedShadow(added) })
 			} else {
 				group.Go(func() { l.peers.pollGateway(added, l.applyGatewayReport) })
 			}

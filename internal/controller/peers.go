@@ -29,8 +29,12 @@ type peer struct {
 	// unreachableNodes are the storage nodes that the next poll asks about.
 	unreachableNodes []video.NodeID
 
-	// steps are those that a standby has yet to receive.
-	steps chan *planningStep
+	// awaitedPoll is closed at the end of the requested poll, and is then nil.
+	awaitedPoll chan struct{}
+
+	// A standby has yet to receive steps and reports.
+	steps   chan *planningStep
+	reports chan *control.EncodedGatewayReport
 
 	// These are from the last report.
 	hasSecretsError atomic.Bool
@@ -66,7 +70,10 @@ func (s *peerSet) setNodes(ctx context.Context, nodes []cluster.Node, leaderName
 			if registration.Name == leaderName {
 				entry.Level = health.Up
 			} else {
-				entry.steps, added = make(chan *planningStep, maxQueuedStepCount), append(added, entry)
+				added = append(added, entry)
+			}
+			if registration.Role == cluster.RoleController && registration.Name != leaderName {
+				entry.steps, entry.reports = make(chan *planningStep, maxQueuedStepCount), make(chan *control.EncodedGatewayReport, maxQueuedReportCount)
 			}
 		}
 		entry.Node = registration

@@ -11,12 +11,17 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// maxShadowAge is the time without input after which a shadow's demand and placements are outdated.
-const maxShadowAge = 30 * time.Second
+const (
+	// maxShadowAge is the time without input after which a shadow's demand and placements are outdated.
+	maxShadowAge = 30 * time.Second
+	// maxShadowReportAge bounds the reports that wait for a step.
+	maxShadowReportAge = 5 * time.Second
+)
 
 // shadowPlanner repeats the leader's planning steps on a standby, so that its first plan as
 // the leader has admission budgets (journal/warm-standby.md).
@@ -26,11 +31,44 @@ type shadowPlanner struct {
 	logger   *slog.Logger
 	loads    sync.WaitGroup
 
+	reportMutex sync.Mutex // guards reports
+	reports     []receivedDemand
+
 	mutex      sync.Mutex // guards the following fields
 	planner    *planner.Planner
 	placements *placementLoader
 	fence      cluster.Fence
 	steppedAt  time.Time
+}
+
+type receivedDemand struct {
+	model.Demand
+	receivedAt time.Time
+}
+
+func (s *shadowPlanner) addDemand(demand model.Demand) {
+	s.reportMutex.Lock()
+	defer s.reportMutex.Unlock()
+	s.dropOldReports()
+	s.reports = append(s.reports, receivedDemand{demand, time.Now()})
+}
+
+// dropOldReports requires reportMutex.
+func (s *shadowPlanner) dropOldReports() {
+	for len(s.reports) > 0 && time.Since(s.reports[0].receivedAt) > maxShadowReportAge {
+		s.reports = s.reports[1:]
+	}
+}
+
+func (s *shadowPlanner) takeDemand() (demand []model.Demand) {
+	s.reportMutex.Lock()
+	defer s.reportMutex.Unlock()
+	s.dropOldReports()
+	for _, report := range s.reports {
+		demand = append(demand, report.Demand)
+	}
+	s.reports = nil
+	return demand
 }
 
 // isCurrent reports whether the shadow describes the present state of the incarnation of fence.
@@ -50,6 +88,7 @@ func (s *shadowPlanner) applyStep(ctx context.Context, step *planningStep) {
 	}
 	s.fence, s.steppedAt = step.Fence, time.Now()
 	step.Input.Now, step.Input.IsShadow, step.Input.IsLoadingPlacements = s.steppedAt, true, s.placements.isLoading.Load()
+	step.Input.Demand = s.takeDemand()
 	if missing := s.planner.Step(step.Input).Missing; len(missing) > 0 {
 		s.placements.startLoading(ctx, &s.loads, missing)
 	}
@@ -81,6 +120,13 @@ func (s *shadowPlanner) takePlanner(fence cluster.Fence) *planner.Planner {
 	}
 	s.planner = nil
 	return taken
+}
+
+func (p *Process) serveReport(_ context.Context, report *control.GatewayReport) (*control.Empty, error) {
+	if p.standbyContext.Load() != nil {
+		p.shadow.addDemand(report.Demand)
+	}
+	return &control.Empty{}, nil
 }
 
 // serveStep answers at once on the leader, which has nothing to learn from a predecessor.

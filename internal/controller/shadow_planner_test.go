@@ -29,12 +29,17 @@ func TestFirstPlanOfAStandbyHasBudgets(t *testing.T) {
 	control.ProbeNodes.Handle(standbyMux, func(context.Context, *control.ProbeRequest) (*control.ProbeResult, error) {
 		return &control.ProbeResult{}, nil
 	})
+	control.Procedure[control.GatewayReport, control.Empty](repeatReport).Handle(standbyMux, func(_ context.Context, report *control.GatewayReport) (*control.Empty, error) {
+		shadow.addDemand(report.Demand)
+		return &control.Empty{}, nil
+	})
 	repeatStep.Handle(standbyMux, func(_ context.Context, step *planningStep) (*control.Empty, error) {
-		if len(step.Input.Demand) > 0 && stepCount.Load() < 3 {
+		if stepCount.Load() < 3 {
 			shadow.applyStep(t.Context(), step)
-			shadow.loads.Wait()
-			lastStep.Store(step)
-			stepCount.Add(1)
+			if shadow.loads.Wait(); len(step.Input.Demand) > 0 {
+				lastStep.Store(step)
+				stepCount.Add(1)
+			}
 		}
 		return &control.Empty{}, nil
 	})
