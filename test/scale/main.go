@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
+	"github.com/sovira/vodstore/test/scale/usage"
 )
 
 type options struct {
@@ -34,12 +35,7 @@ func main() {
 	parser := kong.Parse(&config)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	ctx, cancel := context.WithCancelCause(ctx)
-	go wait.Repeat(ctx, time.Second, func() {
-		if err := checkMachineLimits(); err != nil {
-			cancel(err)
-		}
-	})
+	ctx = usage.WatchMachineLimits(ctx)
 	err := runPhases(ctx, config)
 	parser.FatalIfErrorf(errors.Join(err, context.Cause(ctx)))
 }
@@ -90,7 +86,7 @@ func runPhases(ctx context.Context, config options) error {
 		}
 	}
 	noAction := func() error { return nil }
-	fmt.Println("| Phase | Role | Cores | Anonymous MB | Descriptors | Threads | Writes/s |")
+	fmt.Println(usage.TableHeader)
 	for _, phase := range []struct {
 		name  string
 		begin func() error
@@ -111,7 +107,7 @@ func runPhases(ctx context.Context, config options) error {
 		if !wait.Sleep(ctx, config.Phase) {
 			return ctx.Err()
 		}
-		readUsage(started).printSince(before, phase.name)
+		readUsage(started).PrintSince(before, phase.name)
 		if err := viewers.printCounts(phase.name); err != nil {
 			return err
 		}
@@ -120,4 +116,12 @@ func runPhases(ctx context.Context, config options) error {
 		return fmt.Errorf("%d processes have exited, the first with: %s", len(exits), exits[0])
 	}
 	return nil
+}
+
+func readUsage(started *localcluster.Cluster) usage.Sample {
+	roles := map[int]string{}
+	for _, process := range started.Processes {
+		roles[process.PID] = string(process.Role)
+	}
+	return usage.Read(roles)
 }
