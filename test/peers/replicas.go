@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -26,6 +27,8 @@ const (
 	audioBytes = 64_000
 	// replicaVideoCount is also the number of connections, each of which plays its own video.
 	replicaVideoCount = 64
+	// A connection moves to its next stream before it exceeds one viewer's rate, beyond which reads get no windows.
+	streamsPerVideo, requestsPerStream = 64, 3 * segmentsPerVideo
 )
 
 // nginxProxyConfig is nginx proxying nginx, with vodstore's TLS version and cipher on both hops.
@@ -47,11 +50,15 @@ http {
   }
 }`
 
-// segmentSet is replicaVideoCount videos with segments of one size. Its URLs are paths.
+// segmentSet is replicaVideoCount videos with segments of one size.
 type segmentSet struct {
 	name         string
 	segmentBytes int
 	objects      []object
+	// streams has the streams of each video, whose paths replace those of objects. nginx has none.
+	streams [][][]client.Segment
+	// requestCounts continue across measurements, for each video.
+	requestCounts *[replicaVideoCount]int
 }
 
 // measureReplicas compares reads of replicas and of fragments with nginx proxying nginx, with TLS on every hop.
@@ -114,8 +121,17 @@ func (v *vodstore) putSets(ctx context.Context, sets []segmentSet) (err error) {
 		if set.objects, err = v.putSegments(ctx, replicaVideoCount*segmentsPerVideo, set.segmentBytes); err != nil {
 			return err
 		}
-		for index := range set.objects {
-			set.objects[index].url = strings.TrimPrefix(set.objects[index].url, v.Gateways[0])
+		set.streams, set.requestCounts = make([][][]client.Segment, replicaVideoCount), new([replicaVideoCount]int)
+		if err := runConcurrently(replicaVideoCount, 8, func(videoIndex int) error {
+			for range streamsPerVideo {
+				segments, err := v.startStream(ctx, fmt.Sprintf("%d-%d", set.segmentBytes, videoIndex))
+				if set.streams[videoIndex] = append(set.streams[videoIndex], segments); err != nil {
+					return err
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
 	}
 	for _, name := range v.ListNames(cluster.RoleStorage) {
@@ -206,8 +222,11 @@ func playInOrder(ctx context.Context, origin string, viewers audience, set segme
 	err := runConcurrently(replicaVideoCount, replicaVideoCount, func(videoIndex int) error {
 		transport := &http.Transport{TLSClientConfig: viewers.tls.Clone(), ForceAttemptHTTP2: viewers.http2, HTTP2: browserSettings}
 		defer transport.CloseIdleConnections()
-		for position := 0; time.Now().Before(endsAt); position++ {
-			segment := set.objects[videoIndex*segmentsPerVideo+position%segmentsPerVideo]
+		for position := &set.requestCounts[videoIndex]; time.Now().Before(endsAt); *position++ {
+			segment := set.objects[videoIndex*segmentsPerVideo+*position%segmentsPerVideo]
+			if set.streams != nil {
+				segment.url = set.streams[videoIndex][*position/requestsPerStream%streamsPerVideo][*position%segmentsPerVideo].Path
+			}
 			response, err := openResponse(ctx, &http.Client{Transport: transport}, http.MethodGet, origin+segment.url, nil)
 			if err != nil {
 				return err
@@ -226,7 +245,8 @@ func (h *harness) measureNginxProxy(ctx context.Context, loaded *credentials.Cre
 	if err := os.Mkdir(filepath.Join(h.directory, "files"), 0o700); err != nil {
 		return err
 	}
-	for _, set := range sets {
+	for setIndex, set := range sets {
+		sets[setIndex].streams = nil
 		for index := range set.objects {
 			segment := &set.objects[index]
 			segment.url = fmt.Sprintf("/%d-%d", set.segmentBytes, index)
