@@ -9,7 +9,7 @@ Figures are simulated unless they say otherwise: `overload-adaptive.yaml` on dis
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| How to pace | Trickle the body: each paced viewer holds a segment in memory. Delay the header: dash.js subtracts latency. Withhold the last byte. | **The last byte.** It needs no memory, and a progressive player has its data early. |
+| How to pace | Trickle the body: each paced viewer holds a segment in memory. Delay the header: dash.js subtracts latency. Withhold the last byte. | **The last bytes.** It needs no memory, and a progressive player has its data early. |
 | Who decides | Each gateway from its latencies; the controller | **The controller.** Admission must know what is shed, and probes of all gateways add up. Gateways echo its state, so a failover loses no evidence. |
 | Evidence | Observed switches; `User-Agent`; probes | **Probes with controls.** The generator's fixed players switch too: 13% go down within 32 s, and 60% in `overload-frequent-switches`. |
 | Lower rungs for new starts | Omit them from the playlist | **Not built.** Starts are refused while load is shed, and an omitted rung cannot be restored. |
@@ -35,6 +35,19 @@ Every read takes 1.5 times as long, with one server paused at the admission limi
 - **Pacing at exactly the bitrate.** It drains nothing, but dash.js kept its rung, because each slow read replaced a hold with latency.
 - **Shedding from a queue of 1.5 s, with half of the sheddable load credited.** A pause at the limit then cost 1 to 15% of the bitrate, and 20% on real processes. From 2.25 s and with 35% it costs 0.5 to 2%, and 3% fewer viewers are admitted.
 - **Trusting the inferred buffer.** A player at 1.1 times the speed looks steady while the estimate drifts without bound. `TestNoSignalStallsAPlayerThatIgnoresIt` found two such stalls.
+
+## What only real players showed
+
+| Finding | Change |
+| --- | --- |
+| Shaka Player abandoned each response after 5 s without a byte, and stalled for good. | Four bytes are withheld, and sent at equal intervals. |
+| hls.js and dash.js were hardly paced. They send no CMCD by default, and slow responses kept them from looking steady. | A player's speed is remembered until its inferred buffer grows. |
+| hls.js switched because of a slow read, was taken to obey CMSD, and was no longer paced. | Long buffers are always paced. |
+| dash.js ignores pacing near its bitrate until 13 s of its buffer are gone. The model had dropped after 9 s of pacing. | The model was corrected. That of hls.js predicted the three new conditions within 1 s. |
+
+With real processes, a pause at the limit made a queue for 40 s, and shedding prolonged it to over 90 s: 22% of the bitrate were lost instead of 6%. Every stream above the limit
+switched at once and discarded its window, although the disks work only when a window begins. Limits now change near the end of a window. In the simulator that lowered the loss from 31% to 27%, and
+the stalls to at most 0.003%, even with the corrected dash.js.
 
 ## Deferral is no reserve for fixed players
 
