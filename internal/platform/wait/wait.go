@@ -8,6 +8,9 @@ import (
 
 // Sleep returns true after duration, or false as soon as ctx ends.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 { // In a synctest bubble, concurrent expired timers crash the race detector.
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
