@@ -50,6 +50,7 @@ func (t *trial) sampleCluster(ctx context.Context) {
 			continue
 		}
 		total.Seconds, total.BackgroundRate, total.MaxQueueLength, total.Utilization = t.clock.Now().Seconds(), 0, 0, 0
+		total.Shedding = status.Shedding
 		intervalSeconds := total.Seconds - lastSeconds
 		if lastSeconds = total.Seconds; at <= 0 {
 			firstSeconds = total.Seconds

@@ -37,6 +37,8 @@ type Sample struct {
 	BackgroundRate float64 `json:"background_operations_per_second"`
 	Utilization    float64 `json:"mean_utilization"`
 	MaxQueueLength int     `json:"max_queue_length"`
+
+	Shedding api.SheddingStatus `json:"shedding"`
 }
 
 // Server compares a storage node's injected service time with its own estimate.

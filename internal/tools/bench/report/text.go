@@ -75,6 +75,7 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 	if r.DiskCount > 0 {
 		r.writeDisks(output)
 	}
+	r.writeShedding(output)
 	fmt.Fprintf(output, "Generator:  scheduling lag p99 %s, max %s\n", formatDelay(r.SchedulingLag.Quantile(0.99)), formatDelay(r.SchedulingLag.Quantile(1)))
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(output, "Errors:     %d x %q\n", r.Errors[cause], cause)
