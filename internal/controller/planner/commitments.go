@@ -87,7 +87,8 @@ func (p *Planner) updateCommitments() {
 	}
 	unit, ratio := p.fleet.unit, p.calibration.getRatio(&p.fleet)
 	meanMissCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Misses) + viewerRate)
-	meanCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Requests) + viewerRate)
+	watchedShare := p.computeWatchedShare(playing)
+	meanCost := ratio * (watchedShare*unit.countReads(playing) + viewerRate) / (float64(playing.Requests) + viewerRate)
 	p.totals = totals{
 		requestRate:   viewerRate,
 		coldCost:      max(meanCost, meanMissCost),
@@ -103,7 +104,7 @@ func (p *Planner) updateCommitments() {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
 		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
-		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
+		presentCost := (watchedShare*load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
 		missCost := state.missCost + meanWeight*(meanMissCost-state.missCost)
 		steadyStateCost := missCostGrowth * missCost * caches.computeMissRatio(state)
@@ -112,7 +113,7 @@ func (p *Planner) updateCommitments() {
 			steadyStateCost = min(steadyStateCost, presentCost)
 		}
 		starting := originShare*state.startingRate + state.waitingRate
-		state.present = commitment{load: loadScale*load + starting*presentCost, cost: originShare * presentCost}
+		state.present = commitment{load: min(loadScale, watchedShare)*load + starting*presentCost, cost: originShare * presentCost}
 		state.steadyState = commitment{load: (requestScale*requests + starting) * steadyStateCost, cost: originShare * max(presentCost, steadyStateCost)}
 		p.totals.requestRate += requestScale*requests + starting
 		p.totals.viewerCount += (requestScale*requests + starting) / state.estimateViewerRate()
@@ -136,6 +137,18 @@ func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth 
 	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*unusedRatioMargin*unusedRatio
 	discardedBuffers := 1 + computeNewShare(p.videos.slowRequestRate)*min(max(unusedRatio, minDiscardedRatio), maxDiscardedRatio)
 	return shorterWindows * unusedWindows * discardedBuffers
+}
+
+// computeWatchedShare returns the part of the playing disk work that may still have viewers. The windows of an
+// audience that has left count for a minute longer than its requests, and would seem to be the cost of the next viewers.
+func (p *Planner) computeWatchedShare(playing model.Traffic) float64 {
+	const margin = 2
+	if p.videos.age <= 2*rateTimeConstantSeconds || p.isCongested() {
+		return 1
+	}
+	byRequests := margin * float64(playing.Requests) / max(float64(playing.Misses), 1e-9)
+	byReads := margin * p.videos.readRate / max(p.fleet.unit.countReads(playing), 1e-9)
+	return min(1, max(byRequests, byReads))
 }
 
 // computePlayingScales corrects the two cases in which the playing traffic is wrong for as long as a

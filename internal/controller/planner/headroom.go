@@ -78,7 +78,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	}
 	// The reserve for paused viewers does not grow with the requests, so it is no part of their cost.
 	playingReserve := unplacedLoad + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
-	pausedReserve := max(0, p.pausedViewers.sumLoad()-lendableLoad)
+	pausedReserve := p.computePausedReserve(lendableLoad)
 	reserve, presentLoad := playingReserve+pausedReserve, max(p.totals.presentLoad, viewerRate)
 	playingUsage, reserveFactor := p.statistics.AdmissionUsage*(1+playingReserve/presentLoad), 1+reserve/presentLoad
 	p.statistics.AdmissionUsage *= reserveFactor
@@ -98,6 +98,14 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	case burstHeadroom < lastingHeadroom || usage > pausedUsage && p.isCongested():
 		p.plan.Admission.LimitingResource = api.ResourceDiskQueues
 	}
+}
+
+// computePausedReserve returns the load to keep free for paused viewers, beyond up to lendableLoad of the admission reserve.
+// When they resume, the disks must read half a window for each before its buffer ends. That takes precedence.
+func (p *Planner) computePausedReserve(lendableLoad float64) float64 {
+	pausedLoad, bufferSeconds := p.pausedViewers.sumLoad(), p.videos.viewers.getUsableBuffer()/usableBufferFraction
+	rereadSeconds := video.DataFragments * pausedLoad / max(p.fleet.totalCapacity, 1e-9) * p.totals.windowSeconds / 2
+	return max(0, pausedLoad-lendableLoad*max(0, 1-rereadSeconds/max(bufferSeconds, 1)))
 }
 
 // setServerHeadrooms limits headrooms to the starts whose first reads fit into each queue, and returns

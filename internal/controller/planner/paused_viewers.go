@@ -27,8 +27,9 @@ const (
 type pausedViewers struct {
 	// recentRate and usualRate are moving averages of the departures per second that may be pauses.
 	recentRate, usualRate float64
-	// usualExitRate is that of the other departures, and shortTermRate that of all.
-	usualExitRate, shortTermRate float64
+	// allDepartures has the moving averages of all departures. The later ones ignore periods in which streams
+	// appear without a start, as when they change their gateways.
+	allDepartures struct{ recent, shortTerm, usual float64 }
 	// usualCount is that of the active streams.
 	usualCount float64
 	// duplicateCount is that of the streams that have appeared without a start or a pause. While a gateway is slow
@@ -71,7 +72,6 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		v.viewerLoad = v.playing[0].viewerLoad
 	}
 	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
-	v.shortTermRate += computeGain(elapsed, departureLag.Seconds()/2) * (rate + exitRate - v.shortTermRate)
 	expectedRate := max(0, v.usualRate) / max(v.usualCount, 1) * activeCount
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
 	baseRate := max(expectedRate, minDepartureRate*activeCount)
@@ -95,7 +95,11 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	v.duplicateCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.duplicateCount
 	gain := computeGain(elapsed, departureTimeConstantSeconds)
 	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
-	v.usualExitRate += gain * (min(exitRate, burstRate+burstFactor*v.usualExitRate) - v.usualExitRate)
+	all := &v.allDepartures
+	all.recent += computeGain(elapsed, rateTimeConstantSeconds) * (rate + exitRate - all.recent)
+	boundedRate := min(max(all.recent, 0), max(burstRate, burstFactor*all.usual))
+	all.shortTerm += computeGain(elapsed, departureLag.Seconds()) * (boundedRate - all.shortTerm)
+	all.usual += gain * (boundedRate - all.usual)
 	v.usualCount += gain * (activeCount - v.usualCount)
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
 	v.playing = slices.DeleteFunc(v.playing, hasExpired)
@@ -104,15 +108,17 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 
 // getDepartureRate returns the usual departures per second, for each active stream.
 func (v *pausedViewers) getDepartureRate() float64 {
-	return max(0, v.usualRate+v.usualExitRate) / max(v.usualCount, 1)
+	return v.allDepartures.usual / max(v.usualCount, 1)
 }
 
-// getContinuingDepartureRate is getDepartureRate, unless fewer have left in the last seconds.
+// getContinuingDepartureRate is a lower bound on getDepartureRate: that of the last seconds if it is lower, minus one deviation.
 func (v *pausedViewers) getContinuingDepartureRate() float64 {
 	if len(v.playing) == 0 {
 		return 0
 	}
-	return min(v.getDepartureRate(), max(0, min(v.usualRate+v.usualExitRate, v.shortTermRate))/v.playing[len(v.playing)-1].count)
+	rate := min(v.allDepartures.usual, v.allDepartures.shortTerm)
+	rate -= math.Sqrt(rate / (2 * departureLag.Seconds()))
+	return min(v.getDepartureRate(), max(0, rate)/v.playing[len(v.playing)-1].count)
 }
 
 // resumeViewers returns the part of count that had not paused.

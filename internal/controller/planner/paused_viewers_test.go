@@ -72,3 +72,20 @@ func TestStreamsThatReturnToOneGatewayHaveNotPaused(t *testing.T) {
 	runDepartures(80, 10)
 	assert.Greater(t, runDepartures(0, 30), 720.0, "these have paused")
 }
+
+func TestExitsKeepNoCapacity(t *testing.T) {
+	var viewers pausedViewers
+	now := time.Unix(1e9, 0)
+	runSteps := func(stepCount int, streams model.StreamCounts) (pausedCount float64) {
+		report := model.Demand{Interval: time.Second, Streams: streams}
+		for range stepCount {
+			now = now.Add(time.Second)
+			viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, 1)
+		}
+		return viewers.sumLoad()
+	}
+	runSteps(300, model.StreamCounts{Active: 1000, NetDepartures: 2, Exits: 2})
+	assert.InEpsilon(t, 0.002, viewers.getDepartureRate(), 0.02)
+	runSteps(4, model.StreamCounts{Active: 500, NetDepartures: 250, Exits: 200})
+	assert.InDelta(t, 200, runSteps(30, model.StreamCounts{}), 30, "a fifth may have paused")
+}
