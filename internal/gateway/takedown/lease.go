@@ -25,7 +25,7 @@ func NewLease(record *video.Record, lookupStartedAt time.Time) Lease {
 
 // SetPlacement applies a lookup of the lease's version.
 func (l *Lease) SetPlacement(placement *video.Placement) {
-	l.CommitOrder, l.Availability = placement.GetVideoOrder(), placement.Availability
+	l.Reference, l.CommitOrder, l.Availability = placement.Reference(), placement.GetVideoOrder(), placement.Availability
 }
 
 // RenewLease returns an error if the response must end. It must be called about once a second.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -78,6 +79,8 @@ type Table struct {
 	// Fallback, unless nil, answers lookups without a majority. It must be set before the first one.
 	Fallback kv.Fallback
 	maxBytes int64
+	// siblings has the local names of the versions that another site has signed.
+	siblings *lru.Cache[video.Version, video.Version]
 
 	CatalogLookups, manifestReads prometheus.Counter
 
@@ -88,6 +91,7 @@ type Table struct {
 // NewTable returns a Table whose versions take about maxBytes at most.
 func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metrics prometheus.Registerer) *Table {
 	table := &Table{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *Version]{})}
+	table.siblings, _ = lru.New[video.Version, video.Version](maxSiblingCount) // The size is positive.
 	table.Takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
 	table.Takedowns.OnLookup = func(placement *video.Placement) {
 		if version := table.FindOpen(placement.Version); version != nil {
@@ -108,8 +112,10 @@ func (t *Table) IsOpen(key video.Version) bool { return t.FindOpen(key) != nil }
 
 // FindOpen returns an open version, or nil. It does not count as a use.
 func (t *Table) FindOpen(key video.Version) *Version {
-	entry, _ := t.versions.GetEntryQuietly(key)
-	return entry.Value
+	if entry, found := t.versions.GetEntryQuietly(key); found {
+		return entry.Value
+	}
+	return t.findOpenSibling(key)
 }
 
 // OpenPlacement opens the version of a placement that was read from the catalog after lookupStartedAt.
@@ -126,7 +132,7 @@ func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement, l
 func (t *Table) OpenReference(ctx context.Context, reference video.Reference, now time.Time) (*Version, error) {
 	version, found := t.versions.GetIfPresent(reference.Version)
 	if !found {
-		return t.load(ctx, reference, now, func(ctx context.Context) (*video.Placement, error) { return t.lookUpVersion(ctx, reference) })
+		return t.openUnopened(ctx, reference, now)
 	}
 	if version.usedAt.Load() != now.Unix() {
 		version.usedAt.Store(now.Unix())
@@ -231,13 +237,18 @@ func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*
 		return nil, err
 	}
 	t.CatalogLookups.Inc()
-	return t.catalog.GetVersion(kv.WithFallback(ctx, t.Fallback), reference)
+	placement, err := t.catalog.GetVersion(kv.WithFallback(ctx, t.Fallback), reference)
+	t.recordSibling(reference.Version, placement)
+	return placement, err
 }
 
 // Refresh looks the version up, and closes it if it is gone or in the trash.
 func (t *Table) Refresh(ctx context.Context, version *Version) error {
 	reference := version.GetPlacement().Reference()
 	placement, err := t.lookUpVersion(ctx, reference)
+	if err == nil && placement.Version != reference.Version {
+		err = catalog.ErrVersionNotFound
+	}
 	switch {
 	case err == nil:
 		version.updatePlacement(placement)
