@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -44,14 +45,17 @@ type tierAssignment struct {
 	pendingBytes, residentBytes, deferredBytes atomic.Int64
 }
 
-// assignRanges counts all ranges as pending until fillTier has found which are cached.
-func (t *cacheTier) assignRanges(ranges []video.ByteRange) {
-	assignment := &tierAssignment{ranges: ranges}
-	assignment.residentBytes.Store(t.getAssignment().residentBytes.Load())
+// assignRanges counts what the cache lacks of the first maxBytes as pending, until fillTier has pinned the ranges.
+func (s *server) assignRanges(tier *cacheTier, ranges []video.ByteRange, maxBytes int64) {
+	assignment, cache := &tierAssignment{ranges: ranges}, tier.getCache()
+	assignment.residentBytes.Store(tier.getAssignment().residentBytes.Load())
 	for _, assigned := range ranges {
-		assignment.pendingBytes.Add(assigned.GetLength())
+		if maxBytes > 0 && (cache == nil || !s.isCached(cache, assigned)) {
+			assignment.pendingBytes.Add(assigned.GetLength())
+		}
+		maxBytes -= assigned.GetLength()
 	}
-	t.assignment.Store(assignment)
+	tier.assignment.Store(assignment)
 }
 
 func (t *cacheTier) getAssignment() *tierAssignment {
@@ -69,7 +73,7 @@ func (s *server) assignCaches(_ context.Context, request *control.CacheAssignmen
 	if err := s.advanceFence(request.Fence); err != nil {
 		return nil, err
 	}
-	s.memoryTier.assignRanges(request.Ranges)
+	s.assignRanges(&s.memoryTier, request.Ranges, s.windows.GetStatistics().FreeBytes)
 	for _, device := range s.flashDevices {
 		var ranges []video.ByteRange
 		for _, assigned := range request.Ranges {
@@ -77,7 +81,7 @@ func (s *server) assignCaches(_ context.Context, request *control.CacheAssignmen
 				ranges = append(ranges, assigned)
 			}
 		}
-		device.assignRanges(ranges)
+		s.assignRanges(&device.cacheTier, ranges, math.MaxInt64)
 	}
 	return &control.Empty{}, nil
 }

@@ -50,7 +50,7 @@ type Job struct {
 	// UnreferencedCopies may serve as sources.
 	UnreferencedCopies     []video.Copy
 	IsUrgent, IsEndangered bool
-	// IsExpansion marks a read replica that moves to a new node. It is urgent, because its source has no idle time until it has moved.
+	// IsExpansion marks a read replica that moves to a new node. It gets the spare capacity before ordinary copies do.
 	IsExpansion bool
 	// AvoidsHome makes the target decode the fragment although its home is readable.
 	AvoidsHome bool
@@ -108,8 +108,12 @@ func (m *Mover) GetReplicaProgress(pendingCount int) api.Progress {
 	return m.replicaProgress.summarize(time.Now(), pendingCount)
 }
 
-// IsExpanding reports whether read replicas are moving to new nodes. That adds capacity, so other optional copies should wait.
-func (m *Mover) IsExpanding() bool { return m.expansionCount.Load() > 0 }
+// IsExpanding reports whether read replicas are moving to new nodes from at least an eighth of the fleet.
+// That adds capacity, so other optional copies should leave them the idle disk time.
+func (m *Mover) IsExpanding() bool {
+	const minFleetDivisor = 8
+	return minFleetDivisor*int(m.expansionCount.Load()) > m.config.Fleet.GetView().UpCount
+}
 
 func (m *Mover) setActive(key video.CopyKey, isActive bool) {
 	m.mutex.Lock()
@@ -194,7 +198,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.PullRequest {
 	request := &control.PullRequest{
 		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
-		Urgent: job.IsUrgent || job.IsExpansion, Endangered: job.IsEndangered, PreferredDisk: job.PreferredDisk,
+		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion, PreferredDisk: job.PreferredDisk,
 	}
 	if job.AvoidsHome {
 		request.Placement.Homes[job.Target.Fragment].Node = 0

@@ -11,8 +11,6 @@ import (
 const (
 	// Replicas move to a node with under 1/imbalanceFactor of its share, and from one with over imbalanceFactor times its share.
 	imbalanceFactor = 1.25
-	// A node with under emptyFactor times its share is new or has been emptied.
-	emptyFactor = 0.5
 	// capacityTimeConstant is that of capacity.smoothed.
 	capacityTimeConstant = 10 * time.Minute
 )
@@ -80,7 +78,7 @@ type imbalance struct {
 	meanLevel float64
 	// belowShare includes underloaded.
 	belowShare, underloaded []video.NodeID
-	isOverloaded, isEmpty   map[video.NodeID]bool
+	isOverloaded            map[video.NodeID]bool
 }
 
 func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind resource) imbalance {
@@ -93,7 +91,7 @@ func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind r
 	if totalCapacity == 0 {
 		return imbalance{}
 	}
-	found := imbalance{meanLevel: totalAmount / totalCapacity, isOverloaded: map[video.NodeID]bool{}, isEmpty: map[video.NodeID]bool{}}
+	found := imbalance{meanLevel: totalAmount / totalCapacity, isOverloaded: map[video.NodeID]bool{}}
 	for _, server := range view.Registered {
 		amount, bounds := used.nodes[server.ID].getAmount(kind), t[server.ID][kind]
 		if t[server.ID][diskTime].current > 0 && amount > imbalanceFactor*found.meanLevel*bounds.getUpperBound() {
@@ -101,7 +99,7 @@ func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind r
 		}
 		if share := found.meanLevel * bounds.getLowerBound(); amount < share && acceptsReplica(server, 0) {
 			if found.belowShare = append(found.belowShare, server.ID); imbalanceFactor*amount < share {
-				found.underloaded, found.isEmpty[server.ID] = append(found.underloaded, server.ID), amount < emptyFactor*share
+				found.underloaded = append(found.underloaded, server.ID)
 			}
 		}
 	}

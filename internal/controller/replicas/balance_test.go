@@ -142,3 +142,17 @@ func TestEveryServerIsDrawnOnce(t *testing.T) {
 	slices.SortFunc(drawn, func(a, b *health.Server) int { return int(a.ID) - int(b.ID) })
 	require.True(t, slices.Equal(servers, drawn))
 }
+
+func TestOnlyMovesToANodeWithFewFragmentsAreExpansions(t *testing.T) {
+	l := newPlacedLibrary(oldNodeCount+2, 0)
+	l.view.ByID[oldNodeCount+2].Status.StoredBytes /= 3
+	planner := newMovePlanner(l.view, measureCapacities(l.view), l.sumUsage())
+	l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used replicaUsage) {
+		planner.considerReplica(placement, *stored, used)
+	})
+	isExpansion := map[video.NodeID]bool{}
+	for _, next := range planner.planMoves() {
+		isExpansion[next.target] = next.isExpansion
+	}
+	require.Equal(t, map[video.NodeID]bool{oldNodeCount + 1: false, oldNodeCount + 2: true}, isExpansion)
+}

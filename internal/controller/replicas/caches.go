@@ -100,6 +100,9 @@ type cacheAssignment struct {
 	bytes   int64
 	// serial is 0 until this term has ranked the entries, and then changes with them.
 	serial int
+	// addedBytes are those that the node, in previousSession, had not been assigned before.
+	addedBytes      int64
+	previousSession uint64
 	// The node received it at deliveredAt, in deliveredSession, or that is 0.
 	deliveredSession uint64
 	deliveredAt      time.Time
@@ -143,7 +146,13 @@ func (a *cacheAssignments) setLists(lists map[video.NodeID]*cacheList, minScore 
 		list.entries = nil
 		a.mutex.Lock()
 		if previous := a.byNode[node]; previous.serial == 0 || !slices.EqualFunc(previous.entries, entries, isSameRange) {
-			a.byNode[node] = cacheAssignment{entries: entries, bytes: list.bytes, serial: previous.serial + 1}
+			next := cacheAssignment{entries: entries, bytes: list.bytes, serial: previous.serial + 1, previousSession: previous.deliveredSession}
+			for _, entry := range entries {
+				if !previous.contains(entry) {
+					next.addedBytes += int64(entry.bytes)
+				}
+			}
+			a.byNode[node] = next
 		}
 		a.mutex.Unlock()
 	}
@@ -164,7 +173,7 @@ type cacheProgress struct {
 	memoryBytes, memoryPendingBytes                   int64
 }
 
-// sumProgress counts a whole assignment as pending until a poll that began after its delivery has been answered.
+// sumProgress counts the new part of an assignment as pending until a poll that began after its delivery has been answered.
 func (a *cacheAssignments) sumProgress(view *health.View) (sums cacheProgress) {
 	for _, server := range view.Registered {
 		if !acceptsAssignment(server) {
@@ -173,7 +182,11 @@ func (a *cacheAssignments) sumProgress(view *health.View) (sums cacheProgress) {
 		assignment, status := a.getAssignment(server.ID), &server.Status
 		flashPendingBytes, memoryPendingBytes := status.FlashPendingBytes, status.MemoryPendingBytes
 		if assignment.deliveredSession != server.Session || server.LastAnswerAt.Sub(assignment.deliveredAt) <= health.PollTimeout {
-			flashPendingBytes, memoryPendingBytes = assignment.bytes, min(assignment.bytes, status.MemoryBytes)
+			unconfirmedBytes := assignment.bytes
+			if assignment.previousSession == server.Session {
+				unconfirmedBytes = assignment.addedBytes
+			}
+			flashPendingBytes, memoryPendingBytes = max(flashPendingBytes, unconfirmedBytes), max(memoryPendingBytes, unconfirmedBytes)
 		} else {
 			sums.flashDeferredBytes += status.FlashDeferredBytes
 		}

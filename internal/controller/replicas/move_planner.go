@@ -101,10 +101,24 @@ func (p *movePlanner) keepDensest() {
 	p.candidates = p.candidates[:min(len(p.candidates), maxPassMoves)]
 }
 
+// findNewNodes returns those whose fragments fill under half as much of their disks as the fleet's do. A node's
+// replicas would not tell: during a first fill, some nodes lack most of their share by chance.
+func findNewNodes(view *health.View) map[video.NodeID]bool {
+	var storedBytes, spaceBytes float64
+	for _, server := range view.Registered {
+		storedBytes, spaceBytes = storedBytes+float64(server.Status.StoredBytes), spaceBytes+float64(server.Status.StoredBytes+server.Status.FreeBytes)
+	}
+	isNew := map[video.NodeID]bool{}
+	for _, server := range view.Registered {
+		isNew[server.ID] = 2*float64(server.Status.StoredBytes)*spaceBytes < storedBytes*float64(server.Status.StoredBytes+server.Status.FreeBytes)
+	}
+	return isNew
+}
+
 // planMoves returns the expansions first, and among equals those with the most load for each copied byte.
 func (p *movePlanner) planMoves() (moves []move) {
 	p.keepDensest()
-	moveIndexes := map[video.Reference][]int{}
+	moveIndexes, isNew := map[video.Reference][]int{}, findNewNodes(p.view)
 	for _, next := range p.candidates {
 		for _, index := range moveIndexes[next.reference] {
 			if isAlternative(moves[index].stored, next.stored) {
@@ -115,7 +129,7 @@ func (p *movePlanner) planMoves() (moves []move) {
 			p.used.addUsage(next.stored.Node, next.moved, -1)
 			p.used.addUsage(next.target, next.moved, 1)
 			p.receivedBytes[next.target] += next.moved.bytes
-			next.isExpansion = p.imbalances[next.moved.resource].isEmpty[next.target]
+			next.isExpansion = isNew[next.target]
 			moves, moveIndexes[next.reference] = append(moves, next.move), append(moveIndexes[next.reference], len(moves))
 		}
 	}

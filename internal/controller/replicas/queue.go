@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -18,9 +17,6 @@ const (
 	maxPassTasks, maxPassMoves, maxUrgentTasks = 1 << 19, 1 << 21, 1 << 14
 	// minViewedPriority is that of a video with about one counted view.
 	minViewedPriority = replica.PriorViews + 0.5
-	// An expansion takes expeditedShare of a saturated source. Together they take the sources' idle time, and at least
-	// minExpansionShare of their time, which is within the admission reserve.
-	expeditedShare, minExpansionShare = 0.4, 0.12
 	// moveLookahead moves are searched for one that can start while fewer than maxConcurrentMoves are running.
 	moveLookahead, maxConcurrentMoves = 8192, 4096
 )
@@ -59,7 +55,6 @@ type taskQueue struct {
 	mutex            sync.Mutex
 	urgent, fromPass []task // in ascending order of priority
 	moves            []move
-	sources          []video.NodeID // of moves, when they were queued
 	running          map[video.Reference]bool
 	// runningMoveCount of running are moves. sourceCounts and targetCounts divide them by node.
 	runningMoveCount           int
@@ -142,20 +137,7 @@ func (q *taskQueue) startTask(limits taskLimits) (next task, found bool) {
 }
 
 func (q *taskQueue) replaceMoves(moves []move) {
-	isSource := map[video.NodeID]bool{}
-	for _, next := range moves {
-		isSource[next.stored.Node] = true
-	}
-	q.update(func() { q.moves, q.sources = moves, slices.Collect(maps.Keys(isSource)) })
-}
-
-func computeMoveLimit(view *health.View, sources []video.NodeID) int {
-	var limit float64
-	for _, source := range sources {
-		server := view.Get(source)
-		limit += float64(countDisks(server)) * min(1, max(minExpansionShare, 1-server.Status.Utilization)/expeditedShare)
-	}
-	return min(max(int(limit), 1), maxConcurrentMoves)
+	q.update(func() { q.moves = moves })
 }
 
 // startMove returns the first move that can start. The caller must call finishMove. A disk is the source of one
@@ -163,7 +145,7 @@ func computeMoveLimit(view *health.View, sources []video.NodeID) int {
 func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.moves) == 0 || q.runningMoveCount >= computeMoveLimit(view, q.sources) {
+	if q.runningMoveCount >= maxConcurrentMoves {
 		return move{}, false
 	}
 	index := slices.IndexFunc(q.moves[:min(len(q.moves), moveLookahead)], func(candidate move) bool {

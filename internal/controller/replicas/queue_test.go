@@ -111,17 +111,3 @@ func TestEachSourceRunsOneMoveAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
 	queue.finishMove(moves[3])
 	require.Equal(t, moves[2:3], startMoves(true))
 }
-
-func TestMovesTakeAnEighthOfSaturatedSourcesAndAllOfIdleOnes(t *testing.T) {
-	view := newView(100)
-	var sources []video.NodeID
-	for _, server := range view.Registered {
-		sources = append(sources, server.ID)
-	}
-	for utilization, expected := range map[float64]int{0.5: 100, 0.8: 50, 1: 30} {
-		for _, server := range view.Registered {
-			server.Status.Utilization = utilization
-		}
-		require.InDelta(t, expected, computeMoveLimit(view, sources), 1, "utilization=%v", utilization)
-	}
-}

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
@@ -131,6 +132,9 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 		o.allowance.grantCost(o.fleet.Load().convertToAllowance(compared.used.total))
 	}
 	moves := planner.planMoves()
+	if !isSettled(compared.foundCount, ranked) && float64(compared.used.total.bytes) < filledFraction*float64(ranked.budgetBytes) {
+		moves = slices.DeleteFunc(moves, func(next move) bool { return !next.isExpansion }) // The missing replicas will level the load.
+	}
 	o.lastPass.Store(&passResult{
 		ranking: ranked, conditions: conditions, unbalancedNodeCount: planner.countUnbalancedNodes(),
 		taskCount: compared.foundCount, moveCount: len(moves), finishedAt: time.Now(),
