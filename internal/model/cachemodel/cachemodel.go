@@ -51,3 +51,11 @@ func (d *Demand) ComputeMissRatio(residence float64) float64 {
 	}
 	return missed / requested
 }
+
+// Merge adds all that other has counted.
+func (d *Demand) Merge(other *Demand) {
+	for index, class := range other {
+		d[index].bytes += class.bytes
+		d[index].bytesPerSecond += class.bytesPerSecond
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 const (
@@ -232,6 +233,20 @@ func ComputeLoads(flows []Flow, weights []float64) []float64 {
 
 // computeLoads also returns the part of each load that responds to the server's price.
 func computeLoads(flows []Flow, weights []float64, rateScale float64) (loads, elasticLoads []float64) {
+	parts := parallel.MapChunks(flows, func(_ int, chunk []Flow) (part [2][]float64) {
+		part[0], part[1] = sumLoads(chunk, weights, rateScale)
+		return part
+	})
+	for _, part := range parts[1:] {
+		for node := range weights {
+			parts[0][0][node] += part[0][node]
+			parts[0][1][node] += part[1][node]
+		}
+	}
+	return parts[0][0], parts[0][1]
+}
+
+func sumLoads(flows []Flow, weights []float64, rateScale float64) (loads, elasticLoads []float64) {
 	loads, elasticLoads = make([]float64, len(weights)), make([]float64, len(weights))
 	for i := range flows {
 		rate := flows[i].Rate * rateScale
