@@ -31,3 +31,5 @@ Only the last was built. The figures of the others are calculated for 1,800 node
 
 - With no member, cold videos do not start, and a restarted gateway has no registry. Only the rebuild from markers would change that.
 - An unacknowledged delete that has missed its range is visible on the majority's side. A cut-off gateway can still start that video.
+
+**A wrong guess:** a member that answered no serializable read for 1.5 s counted as down. Three running members that lacked CPU time then failed 26 requests in a fault test, which had waited and succeeded before. Silence now counts only after the 10 s for which any call waits, so the first writes of such an outage miss the 1 s. Refused connections still count at once.

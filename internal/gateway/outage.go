@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// staleStartDelay is how long a starting gateway waits for silent members.
+	staleStartDelay      = 2 * time.Second
 	staleRegistryTimeout = 5 * time.Second
 	// fallbackCacheDivisor gives the size of the fallback's cache from that of the open versions.
 	fallbackCacheDivisor = 4
@@ -65,7 +67,10 @@ func isNeededForPlayback(path string) bool {
 // loadStaleRegistry lets a gateway start while shard 0 has no majority. It reports whether it has loaded the registry.
 func (g *gateway) loadStaleRegistry(ctx context.Context) bool {
 	for g.registry.Load() == nil {
-		if _, err := g.catalog.GetFence(kv.WithEarlyFailure(ctx)); errors.Is(err, kv.ErrUnavailable) && g.readStaleRegistry(ctx) {
+		fenceContext, cancel := context.WithTimeout(kv.WithEarlyFailure(ctx), staleStartDelay)
+		_, err := g.catalog.GetFence(fenceContext)
+		cancel()
+		if (errors.Is(err, kv.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)) && g.readStaleRegistry(ctx) {
 			g.node.Logger.Warn("starting without a majority of the metadata members, from the registry of one")
 			return true
 		}

@@ -8,15 +8,16 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
 	// A shard is suspected once a call has waited for suspicionDelay while no other was answered.
-	suspicionDelay = 200 * time.Millisecond
-	// probeTimeout is the time after which a member that answers no serializable read counts as down. Such a read needs neither a leader nor a disk.
-	probeTimeout       = 1500 * time.Millisecond
+	suspicionDelay     = 200 * time.Millisecond
+	probeTimeout       = 500 * time.Millisecond
 	lossCheckInterval  = 50 * time.Millisecond
 	minProbeInterval   = 250 * time.Millisecond
 	maxReconnectDelay  = 500 * time.Millisecond
@@ -25,7 +26,7 @@ const (
 
 var errMajorityLost = errors.New("the majority is down or cut off")
 
-// majorityState tells an election or a slow disk, for which a call waits, from the loss of a shard's majority.
+// majorityState tells an election, a slow disk or a lack of CPU time, for which a call waits, from the loss of a shard's majority.
 type majorityState struct {
 	isMonitored atomic.Bool
 	answeredAt  atomic.Pointer[time.Time] // of the last call that needed a majority, or the start of the monitoring
@@ -34,7 +35,7 @@ type majorityState struct {
 	suspectedAt time.Time // the first suspicion since answeredAt
 	probedAt    time.Time // the start of the last probe
 	isProbing   bool
-	failedAt    time.Time // the start of the last probe that has ended, if only a minority answered it
+	failedAt    time.Time // the start of the last probe that has ended, if most members refused it
 }
 
 func (s *majorityState) recordAnswer(ctx context.Context) {
@@ -57,7 +58,7 @@ type earlyFailure struct {
 }
 
 // WithEarlyFailure returns a context for one request of a client. Until one of its calls has been answered, they
-// fail within a second if their shard has lost its majority. It requires Store.MonitorMajorities.
+// fail within a second if most members of their shard refuse connections, or it has been silent for CallTimeout. It requires Store.MonitorMajorities.
 func WithEarlyFailure(ctx context.Context) context.Context {
 	return context.WithValue(ctx, earlyFailureKey{}, &earlyFailure{notBefore: time.Now().Add(earlyFailureWindow)})
 }
@@ -102,10 +103,10 @@ func (m *memberSet) suspectMajority() (isLost bool) {
 	if !s.isProbing && time.Since(s.probedAt) >= minProbeInterval {
 		s.isProbing, s.probedAt = true, time.Now()
 		go func() {
-			isReachable := m.probeMembers()
+			isRefused := m.probeMembers()
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if s.isProbing, s.failedAt = false, s.probedAt; isReachable {
+			if s.isProbing, s.failedAt = false, s.probedAt; !isRefused {
 				s.failedAt = time.Time{}
 			}
 		}()
@@ -113,20 +114,20 @@ func (m *memberSet) suspectMajority() (isLost bool) {
 	return !s.failedAt.IsZero() && !s.hasAnswerSince(s.failedAt) || time.Since(s.suspectedAt) >= CallTimeout
 }
 
-// probeMembers reports whether a majority of the members answers a serializable read.
-func (m *memberSet) probeMembers() bool {
+// probeMembers reports whether the members that refuse a serializable read leave no majority. A silent member may only be slow.
+func (m *memberSet) probeMembers() (isRefused bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	results := make(chan bool, len(m.connections))
 	for _, connection := range m.connections {
 		go func() {
 			_, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte{0}, Serializable: true})
-			results <- err == nil
+			results <- status.Code(err) != codes.Unavailable
 		}()
 	}
 	counts := map[bool]int{}
 	for 2*counts[true] <= len(m.connections) && 2*counts[false] < len(m.connections) {
 		counts[<-results]++
 	}
-	return 2*counts[true] > len(m.connections)
+	return 2*counts[true] <= len(m.connections)
 }

@@ -76,8 +76,9 @@ func TestRequestsFailWithinASecondOnlyIfTheMajorityIsLost(t *testing.T) {
 		detectionTime time.Duration
 	}{
 		"2 are dead":             {dead: "ab"},
-		"2 are paused":           {paused: "ab", detectionTime: 2 * time.Second},
-		"all are cut off":        {paused: "abc", detectionTime: 2 * time.Second},
+		"2 are paused":           {paused: "ab", detectionTime: CallTimeout + time.Second},
+		"all are cut off":        {paused: "abc", detectionTime: CallTimeout + time.Second},
+		"all lack CPU time":      {paused: "abc", detectionTime: -1},
 		"all reach no other one": {detectionTime: CallTimeout + time.Second},
 		"a slow election":        {dead: "a", detectionTime: -1},
 		"1 is paused":            {paused: "a", detectionTime: -1},
@@ -145,6 +146,9 @@ func TestFallbackAnswersOnlyWhileTheShardIsSilent(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		requireRead(7, 0)
 		fallback.err = errors.New("injected failure")
+		time.AfterFunc(3*time.Second, func() { s.setFaults("", "", false) })
+		requireRead(9, 4*time.Second)
+		s.setFaults("abc", "", true)
 		requireRead(0, time.Second)
 
 		s.setFaults("", "", false)
