@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"math"
+	"syscall"
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -11,9 +13,10 @@ import (
 // concurrency would add no throughput and delay every completion: see journal/repair-rate.md.
 const (
 	minTaskLimit = 6
-	// Hard disks need about one task each, and maxTaskLimit allows that for 1,800 of them.
-	maxInitialTaskLimit = 1024
-	maxTaskLimit        = 2048
+	// Hard disks need about one task each, so a fleet with more of them than baseTaskLimit gets that many.
+	baseTaskLimit = 2048
+	// Each pull holds a connection, and a task has up to 4. This leaves half of the descriptors for other calls.
+	descriptorsPerTask = 8
 	// The limit starts at one task for every channelsPerTask channels, and changes by limitStep each
 	// second until background work uses between lowSpareUse and highSpareUse of the spare capacity.
 	channelsPerTask = 4
@@ -26,8 +29,15 @@ const (
 
 // taskLimiter finds the least number of concurrent tasks that keeps the spare capacity busy.
 type taskLimiter struct {
-	limit      float64
-	adjustedAt time.Time
+	maxDescriptorCount int
+	limit              float64
+	adjustedAt         time.Time
+}
+
+func newTaskLimiter() taskLimiter {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Without it, baseTaskLimit applies.
+	return taskLimiter{maxDescriptorCount: int(min(limit.Cur, math.MaxInt32))}
 }
 
 // update returns the limit, which rises only while it is what keeps tasks from starting.
@@ -36,10 +46,12 @@ func (t *taskLimiter) update(view *health.View, runningCount int) int {
 		return int(t.limit)
 	}
 	var channelCount, spareChannels, usedChannels float64
+	var diskCount, pullCount int
 	for _, server := range view.Registered {
 		if status := &server.Status; server.IsUp() {
 			spare := float64(status.Service.Channels) * (1 - status.Utilization)
 			channelCount, spareChannels = channelCount+float64(status.Service.Channels), spareChannels+spare
+			diskCount, pullCount = diskCount+len(status.Queues), pullCount+getPullLimit(server)
 			usedChannels += min(spare, status.BackgroundUtilization*float64(status.Service.Channels))
 		}
 	}
@@ -49,8 +61,9 @@ func (t *taskLimiter) update(view *health.View, runningCount int) int {
 	case usedChannels < lowSpareUse*spareChannels:
 		t.limit *= limitStep
 	}
-	initialLimit := min(max(channelCount/channelsPerTask, minTaskLimit), maxInitialTaskLimit)
-	t.limit = min(max(min(t.limit, tasksPerSpareChannel*spareChannels), initialLimit), float64(pullsPerTarget*view.UpCount), maxTaskLimit)
+	maxLimit := float64(max(baseTaskLimit, min(diskCount, t.maxDescriptorCount/descriptorsPerTask)))
+	initialLimit := min(max(channelCount/channelsPerTask, minTaskLimit), maxLimit/2)
+	t.limit = min(max(min(t.limit, tasksPerSpareChannel*spareChannels), initialLimit), float64(pullCount), maxLimit)
 	t.adjustedAt = view.CreatedAt
 	return int(t.limit)
 }

@@ -9,11 +9,16 @@ import (
 )
 
 const (
-	// pullsPerTarget limits the concurrent pulls of one class on one node.
-	pullsPerTarget = 4
+	// A node refuses more than twice maxPullsPerTarget.
+	minPullsPerTarget, maxPullsPerTarget = 4, 16
 	// minPullsPerSource is the least number of copies that are read directly from a draining node.
 	minPullsPerSource = 2
 )
+
+// getPullLimit returns the limit on the concurrent pulls of one class on target.
+func getPullLimit(target *health.Server) int {
+	return min(max(len(target.Status.Queues), minPullsPerTarget), maxPullsPerTarget)
+}
 
 // priorityClass is a group of priorities. A class's limits ignore the less urgent classes, whose long copies
 // therefore never keep a more urgent one from starting.

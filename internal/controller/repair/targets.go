@@ -90,7 +90,7 @@ func (r *Repairer) assignTargets(version *versionState, planned []plannedReplace
 		chosen = append(chosen, selected[0])
 		id := selected[0].Node
 		if class.targets[id] == nil {
-			class.targets[id] = &targetState{slots: make(chan struct{}, pullsPerTarget)}
+			class.targets[id] = &targetState{slots: make(chan struct{}, getPullLimit(view.Get(id)))}
 		}
 		class.targets[id].assignedCount++
 		jobs = append(jobs, mover.Job{

@@ -14,7 +14,7 @@ import (
 )
 
 func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
-	classes, limiter := newPriorityClasses(), taskLimiter{}
+	classes, limiter := newPriorityClasses(), newTaskLimiter()
 	limit := limiter.update(r.config.Fleet.GetView(), 0)
 	for ctx.Err() == nil {
 		next := r.queue.pop(func(level priority) bool {
