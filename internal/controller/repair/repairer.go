@@ -37,8 +37,9 @@ type Config struct {
 
 // Repairer is safe for concurrent use.
 type Repairer struct {
-	config Config
-	queue  *taskQueue
+	config  Config
+	scanner nodeScanner
+	queue   *taskQueue
 	// missingFragments and zoneExcess count each version's unavailable homes, and those beyond
 	// optimizer.MaxPerZone in one zone.
 	missingFragments, zoneExcess *versionCounts
@@ -61,7 +62,7 @@ type Repairer struct {
 
 // New returns a Repairer that does nothing until Run.
 func New(config Config) *Repairer {
-	return &Repairer{config: config, isUndrained: map[video.NodeID]bool{}, queue: newTaskQueue(maxQueuedTasks), missingFragments: newVersionCounts(), zoneExcess: newVersionCounts()}
+	return &Repairer{config: config, scanner: config.Catalog, isUndrained: map[video.NodeID]bool{}, queue: newTaskQueue(maxQueuedTasks), missingFragments: newVersionCounts(), zoneExcess: newVersionCounts()}
 }
 
 // Run returns when ctx and all tasks have ended.
