@@ -100,6 +100,9 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	boundedRate := min(max(all.recent, 0), max(burstRate, burstFactor*all.usual))
 	all.shortTerm += computeGain(elapsed, departureLag.Seconds()) * (boundedRate - all.shortTerm)
 	all.usual += gain * (boundedRate - all.usual)
+	if all.recent > boundedRate && boundedRate > 0 {
+		all.shortTerm = 0 // An audience that leaves at once says nothing about the next.
+	}
 	v.usualCount += gain * (activeCount - v.usualCount)
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
 	v.playing = slices.DeleteFunc(v.playing, hasExpired)

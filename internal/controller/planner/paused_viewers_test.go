@@ -88,4 +88,6 @@ func TestExitsKeepNoCapacity(t *testing.T) {
 	assert.InEpsilon(t, 0.002, viewers.getDepartureRate(), 0.02)
 	runSteps(4, model.StreamCounts{Active: 500, NetDepartures: 250, Exits: 200})
 	assert.InDelta(t, 200, runSteps(30, model.StreamCounts{}), 30, "a fifth may have paused")
+	runSteps(10, model.StreamCounts{Active: 1000})
+	assert.Less(t, viewers.getContinuingDepartureRate(), 0.0005, "the next audience has not begun to leave")
 }
