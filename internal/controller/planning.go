@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sovira/vodstore/internal/controller/health"
-	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/controller/repair"
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	// reportWait is how long a step waits for the gateways. Later reports count in the next step.
-	reportWait        = 100 * time.Millisecond
 	maxPendingReports = 10_000
 	// stuckBacklogSeconds tells a disk whose reads hang from one whose writes do.
 	stuckBacklogSeconds = 5
@@ -99,12 +96,7 @@ func (p *planningLoop) run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { p.premieres.run(ctx) })
 	wait.Repeat(ctx, health.PollInterval, func() {
-		unreachable := listUnreachableNodes(p.fleet.GetView())
-		p.peers.forEachGateway(func(gateway *peer) {
-			gateway.unreachableNodes = unreachable
-			loop.Signal(gateway.pollNow)
-		})
-		wait.Sleep(ctx, reportWait)
+		p.peers.collectReports(ctx, listUnreachableNodes(p.fleet.GetView()))
 		view := p.fleet.GetView()
 		input := p.takeInput(view)
 		p.peers.publishStep(input)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 const (
@@ -82,8 +83,13 @@ func (c *calibration) getRatio(f *fleet) float64 {
 // updateCommitments sets the present and the steady-state demand of each video, and of all together.
 func (p *Planner) updateCommitments() {
 	var playing model.Traffic
-	for _, state := range p.videos.states {
-		playing.Add(state.playing, 1)
+	for _, part := range parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part model.Traffic) {
+		for _, state := range states {
+			part.Add(state.playing, 1)
+		}
+		return part
+	}) {
+		playing.Add(part, 1)
 	}
 	unit, ratio := p.fleet.unit, p.calibration.getRatio(&p.fleet)
 	meanMissCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Misses) + viewerRate)
@@ -100,26 +106,36 @@ func (p *Planner) updateCommitments() {
 	// Flash leaves only the most expensive objects of a popular video to the disks. Its hit ratio is the
 	// fleet's, so it applies to the fleet's mean cost.
 	meanWeight := caches.getMeasuredFlashWeight()
-	for _, state := range p.videos.states {
-		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
-		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
-		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
-		presentCost := (watchedShare*load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
-		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		missCost := state.missCost + meanWeight*(meanMissCost-state.missCost)
-		steadyStateCost := missCostGrowth * missCost * caches.computeMissRatio(state)
-		// So few viewers do not owe their hits to each other. Without a placement the density is unknown.
-		if requests < 2.5*viewerRate || state.placement == nil {
-			steadyStateCost = min(steadyStateCost, presentCost)
+	parts := parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part totals) {
+		for _, state := range states {
+			load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
+			// The viewers that a CDN serves start at a gateway, and then request nothing from it.
+			originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
+			presentCost := (watchedShare*load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
+			state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
+			missCost := state.missCost + meanWeight*(meanMissCost-state.missCost)
+			steadyStateCost := missCostGrowth * missCost * caches.computeMissRatio(state)
+			// So few viewers do not owe their hits to each other. Without a placement the density is unknown.
+			if requests < 2.5*viewerRate || state.placement == nil {
+				steadyStateCost = min(steadyStateCost, presentCost)
+			}
+			starting := originShare*state.startingRate + state.waitingRate
+			state.present = commitment{load: min(loadScale, watchedShare)*load + starting*presentCost, cost: originShare * presentCost}
+			state.steadyState = commitment{load: (requestScale*requests + starting) * steadyStateCost, cost: originShare * max(presentCost, steadyStateCost)}
+			part.requestRate += requestScale*requests + starting
+			part.viewerCount += (requestScale*requests + starting) / state.estimateViewerRate()
+			part.presentLoad += state.present.load
+			part.steadyStateLoad += state.steadyState.load
+			part.offeredLoad += state.getOfferedRate() * state.steadyState.cost
 		}
-		starting := originShare*state.startingRate + state.waitingRate
-		state.present = commitment{load: min(loadScale, watchedShare)*load + starting*presentCost, cost: originShare * presentCost}
-		state.steadyState = commitment{load: (requestScale*requests + starting) * steadyStateCost, cost: originShare * max(presentCost, steadyStateCost)}
-		p.totals.requestRate += requestScale*requests + starting
-		p.totals.viewerCount += (requestScale*requests + starting) / state.estimateViewerRate()
-		p.totals.presentLoad += state.present.load
-		p.totals.steadyStateLoad += state.steadyState.load
-		p.totals.offeredLoad += state.getOfferedRate() * state.steadyState.cost
+		return part
+	})
+	for _, part := range parts {
+		p.totals.requestRate += part.requestRate
+		p.totals.viewerCount += part.viewerCount
+		p.totals.presentLoad += part.presentLoad
+		p.totals.steadyStateLoad += part.steadyStateLoad
+		p.totals.offeredLoad += part.offeredLoad
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 const (
@@ -99,23 +100,21 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 // listHotStates returns the videos that have or may soon need extra copies, and starts or stops
 // the tracking of positions.
 func (p *Planner) listHotStates() []*videoState {
-	var hot []*videoState
 	lowestHotRate := max(homeShare*p.fleet.getMeanDiskCapacity()/16, minimumHotRate/2)
-	for _, state := range p.videos.states {
+	hot := parallel.Filter(p.videos.states, func(state *videoState) bool {
 		if state.placement == nil {
-			continue
+			return false
 		}
 		isHot := len(state.placement.Extras) > 0
 		if !isHot && p.policy.ExtraCopies && (state.premiere != nil || max(state.readRate, state.present.load) > lowestHotRate) {
 			isHot = state.premiere != nil || (p.fleet.containsPlacement(state.placement) &&
 				p.computeExtraFraction(state.placement, hysteresis*hysteresis*p.forecastRate(state)) > 0)
 		}
-		if isHot && p.fleet.containsPlacement(state.placement) {
-			hot = append(hot, state)
-		} else {
+		if isHot = isHot && p.fleet.containsPlacement(state.placement); !isHot {
 			state.positions = nil
 		}
-	}
+		return isHot
+	})
 	getRank := func(state *videoState) float64 {
 		if state.premiere != nil || len(state.placement.Extras) > 0 {
 			return math.Inf(1)

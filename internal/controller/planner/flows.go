@@ -5,6 +5,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 const (
@@ -27,17 +28,29 @@ func countBalancePasses(flows []optimizer.Flow) int {
 // whose placements are not loaded yet are accounted for by scaling up the videos without positions.
 func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimizer.Flow {
 	var unplacedRate, coldRate float64
-	for index, state := range p.videos.states {
-		rate := state.present.load + readWeight*state.readRate
-		switch {
-		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
-			unplacedRate += rate
-		case rate > 0:
-			flows = appendFlows(flows, state.placement, state.positions, rate, index)
-			if state.positions == nil {
-				coldRate += rate
+	type flowPart struct {
+		flows                  []optimizer.Flow
+		unplacedRate, coldRate float64
+	}
+	p.flowBuffer = slices.Grow(p.flowBuffer[:0], len(p.videos.states))
+	parts := parallel.MapChunks(p.videos.states, func(firstIndex int, states []*videoState) (part flowPart) {
+		part.flows = p.flowBuffer[firstIndex : firstIndex : firstIndex+len(states)]
+		for index, state := range states {
+			rate := state.present.load + readWeight*state.readRate
+			switch {
+			case state.placement == nil || !p.fleet.containsPlacement(state.placement):
+				part.unplacedRate += rate
+			case rate > 0:
+				part.flows = appendFlows(part.flows, state.placement, state.positions, rate, firstIndex+index)
+				if state.positions == nil {
+					part.coldRate += rate
+				}
 			}
 		}
+		return part
+	})
+	for _, part := range parts {
+		flows, unplacedRate, coldRate = append(flows, part.flows...), unplacedRate+part.unplacedRate, coldRate+part.coldRate
 	}
 	if coldRate > 0 && unplacedRate > 0 {
 		scale := min(1+unplacedRate/coldRate, 4)

@@ -8,6 +8,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 const (
@@ -25,12 +26,9 @@ func (p *Planner) planHotVideos(headrooms []float64, pausedUsage float64) []mode
 	getRank := func(state *videoState) float64 {
 		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateTimeConstantSeconds, state.recentStarts) / viewerRate
 	}
-	var states []*videoState
-	for _, state := range p.videos.states {
-		if getRank(state) > 1 || (state.placement != nil && len(state.placement.Extras) > 0) {
-			states = append(states, state)
-		}
-	}
+	states := parallel.Filter(p.videos.states, func(state *videoState) bool {
+		return getRank(state) > 1 || (state.placement != nil && len(state.placement.Extras) > 0)
+	})
 	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(getRank(b), getRank(a)) })
 	states = states[:min(len(states), 2*maxHotVideos)]
 	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(a.steadyState.cost, b.steadyState.cost) })

@@ -30,6 +30,7 @@ type Planner struct {
 	pausedShare          float64 // of the capacity, in the pause that the last step reserved for
 	solver               optimizer.PriceSolver
 	flows                []optimizer.Flow // the committed load; reused between steps
+	flowBuffer           []optimizer.Flow // of listFlows
 	plan                 *model.Plan
 	weights              []float64 // of the servers, under plan
 	pending              pendingProposals

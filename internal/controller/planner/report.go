@@ -6,6 +6,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 // DescribeVideo returns the probabilities and bounds of any video, active or not. The probability
@@ -65,10 +66,7 @@ func (p *Planner) GetStatistics() Statistics {
 
 func (p *Planner) computeStatistics(balance *optimizer.Balance) Statistics {
 	statistics := Statistics{ActiveVideos: len(p.videos.states), PeakUtilization: balance.GetPeakUtilization()}
-	for _, state := range p.videos.states {
-		if state.placement == nil {
-			continue
-		}
+	for _, state := range parallel.Filter(p.videos.states, func(state *videoState) bool { return state.placement != nil && len(state.placement.Extras) > 0 }) {
 		statistics.ExtraCopies += len(state.placement.Extras)
 		for _, extra := range state.placement.Extras {
 			statistics.ExtraBytes += computeCopyBytes(state.placement, extra.Range)

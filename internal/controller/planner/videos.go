@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 // Time constants of the moving averages, in seconds.
@@ -21,7 +22,8 @@ const (
 )
 
 const (
-	maxActiveVideos = 1 << 20
+	// maxActiveVideos allows for about 3 million viewers of different videos, in 8 GB.
+	maxActiveVideos = 1 << 22
 	// reportTimeout is the silence after which a gateway is assumed to be lost.
 	reportTimeout = 3500 * time.Millisecond
 	// minimumRate is the slow rate under which a video is inactive: about 100 s after one read.
@@ -88,12 +90,14 @@ func (s *videoState) getHistory() *videoHistory {
 type receivedReport struct {
 	model.Demand
 	receivedAt time.Time
+	states     []*videoState // of each of Videos; nil if the table was full
 }
 
 // videoTable holds the active videos.
 type videoTable struct {
-	states    []*videoState
-	byVersion map[video.Version]*videoState
+	states         []*videoState
+	byVersion      map[video.Version]*videoState
+	premiereStates []*videoState
 	// lastReports holds the latest report of each gateway.
 	lastReports   []receivedReport
 	viewers       viewerProfile
@@ -129,30 +133,63 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 			t.age = 0 // A new leader's averages so far lack this gateway, so they start again.
 		}
 		t.age += elapsed
-		t.averageCounts(input.Demand, elapsed, unit)
-		t.sumLatestReports(input)
+		reports := t.findStates(input)
+		t.averageCounts(reports, elapsed, unit)
+		t.sumLatestReports(reports, input.Now)
 		t.viewers.addReports(input.Demand, elapsed)
 		t.reads.addReports(input.Demand, elapsed)
 	}
-	for _, state := range t.states {
+	for _, state := range t.premiereStates {
 		state.premiere = nil
 	}
+	t.premiereStates = nil
 	for _, premiere := range input.Premieres {
 		if input.Now.Before(premiere.StartsAt.Add(-premiereLead)) || input.Now.After(premiere.StartsAt.Add(premiere.Ramp+premiereLinger)) {
 			continue
 		}
 		if state := t.add(video.Reference{ID: premiere.VideoID, Version: premiere.Version}); state != nil {
-			state.premiere = &premiere.Premiere
+			state.premiere, t.premiereStates = &premiere.Premiere, append(t.premiereStates, state)
 		}
 	}
-	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
+	inactive := parallel.Filter(t.states, func(state *videoState) bool {
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
-		if hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.waitingRate+state.offeredRate+state.recentStarts/slowTimeConstantSeconds >= minimumRate {
+		isActive := hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.waitingRate+state.offeredRate+state.recentStarts/slowTimeConstantSeconds >= minimumRate
+		return !isActive
+	})
+	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool { // inactive has the same order.
+		if len(inactive) == 0 || state != inactive[0] {
 			return false
 		}
+		inactive = inactive[1:]
 		delete(t.byVersion, state.reference.Version)
 		return true
 	})
+}
+
+// findStates adds the videos of the reports that the table lacks.
+func (t *videoTable) findStates(input Input) []receivedReport {
+	reports, entries := make([]receivedReport, len(input.Demand)), []*model.VideoDemand(nil)
+	for _, report := range input.Demand {
+		for index := range report.Videos {
+			entries = append(entries, &report.Videos[index])
+		}
+	}
+	states := make([]*videoState, len(entries))
+	parallel.MapChunks(entries, func(firstIndex int, chunk []*model.VideoDemand) (_ struct{}) {
+		for offset, entry := range chunk {
+			states[firstIndex+offset] = t.byVersion[entry.Reference.Version]
+		}
+		return
+	})
+	for index, state := range states {
+		if state == nil {
+			states[index] = t.add(entries[index].Reference)
+		}
+	}
+	for index, report := range input.Demand {
+		reports[index], states = receivedReport{report, input.Now, states[:len(report.Videos)]}, states[len(report.Videos):]
+	}
+	return reports
 }
 
 func (t *videoTable) isFromNewGateway(report model.Demand) bool {
@@ -160,26 +197,23 @@ func (t *videoTable) isFromNewGateway(report model.Demand) bool {
 }
 
 // sumLatestReports uses each gateway's latest report, so that a late report is not a dip.
-func (t *videoTable) sumLatestReports(input Input) {
-	for _, report := range input.Demand {
+func (t *videoTable) sumLatestReports(reports []receivedReport, now time.Time) {
+	for _, report := range reports {
 		t.lastReports = slices.DeleteFunc(t.lastReports, func(other receivedReport) bool { return other.Source == report.Source })
-		t.lastReports = append(t.lastReports, receivedReport{report, input.Now})
+		t.lastReports = append(t.lastReports, report)
 	}
-	for input.Now.Sub(t.lastReports[0].receivedAt) > reportTimeout {
-		if input.Now.Sub(t.gatewayLostAt) > gatewayLossDuration {
+	for now.Sub(t.lastReports[0].receivedAt) > reportTimeout {
+		if now.Sub(t.gatewayLostAt) > gatewayLossDuration {
 			t.lostPlaying = model.Traffic{}
 		}
 		for _, lost := range t.lastReports[0].Videos {
 			t.lostPlaying.Add(lost.Playing, 1)
 		}
-		t.lastReports, t.gatewayLostAt = t.lastReports[1:], input.Now
-	}
-	for _, state := range t.states {
-		state.playing, state.startingRate, state.waitingRate = model.Traffic{}, 0, 0
+		t.lastReports, t.gatewayLostAt = t.lastReports[1:], now
 	}
 	for _, report := range t.lastReports {
-		for i := range report.Videos {
-			if state := t.byVersion[report.Videos[i].Reference.Version]; state != nil {
+		for i, state := range report.states {
+			if state != nil {
 				state.playing.Add(report.Videos[i].Playing, 1)
 				state.startingRate += max(0, float64(report.Videos[i].StartingRate))
 				state.waitingRate += max(0, float64(report.Videos[i].WaitingRate))
@@ -188,7 +222,8 @@ func (t *videoTable) sumLatestReports(input Input) {
 	}
 }
 
-func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit readUnit) {
+// averageCounts also clears the sums of the latest reports.
+func (t *videoTable) averageCounts(reports []receivedReport, elapsed float64, unit readUnit) {
 	gain, slowGain := computeGain(elapsed, rateTimeConstantSeconds)/computeGain(t.age, rateTimeConstantSeconds), computeGain(elapsed, slowTimeConstantSeconds)
 	t.readRate *= 1 - gain
 	t.requestRate *= 1 - gain
@@ -199,22 +234,27 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 	}
 	t.slowRequestRate *= 1 - playingGain
 	t.settledRequestRate *= 1 - settledGain
-	for _, state := range t.states {
-		t.settledRequestRate += settledGain * float64(state.playing.Requests)
-		t.slowRequestRate += playingGain * float64(state.playing.Requests)
-		state.readRate *= 1 - gain
-		state.admittedRate *= 1 - gain
-		state.offeredRate *= 1 - gain
-		state.lastOffered, state.lastAdmitted = 0, 0
-		state.slowRate *= 1 - slowGain
-		state.recentStarts *= 1 - slowGain
-		if state.placement != nil {
-			state.recentStarts /= 1 + elapsed/max(state.placement.Duration.Seconds(), 1)
+	requestRate := sum(parallel.MapChunks(t.states, func(_ int, states []*videoState) (requestRate float64) {
+		for _, state := range states {
+			requestRate += float64(state.playing.Requests)
+			state.playing, state.startingRate, state.waitingRate = model.Traffic{}, 0, 0
+			state.readRate *= 1 - gain
+			state.admittedRate *= 1 - gain
+			state.offeredRate *= 1 - gain
+			state.lastOffered, state.lastAdmitted = 0, 0
+			state.slowRate *= 1 - slowGain
+			state.recentStarts *= 1 - slowGain
+			if state.placement != nil {
+				state.recentStarts /= 1 + elapsed/max(state.placement.Duration.Seconds(), 1)
+			}
+			for index := range state.positions {
+				state.positions[index] *= 1 - gain
+			}
 		}
-		for index := range state.positions {
-			state.positions[index] *= 1 - gain
-		}
-	}
+		return requestRate
+	}))
+	t.settledRequestRate += settledGain * requestRate
+	t.slowRequestRate += playingGain * requestRate
 	for _, report := range reports {
 		// A report that covers more than this step, as after an election, counts at its mean rate.
 		seconds := elapsed
@@ -222,9 +262,8 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 			seconds = max(interval, 0.1)
 		}
 		weight := gain / seconds
-		for i := range report.Videos {
+		for i, state := range report.states {
 			reported := &report.Videos[i]
-			state := t.add(reported.Reference)
 			if state == nil {
 				continue
 			}
@@ -248,12 +287,9 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 }
 
 func (t *videoTable) listMissing(now time.Time) []video.Reference {
-	var missing []*videoState
-	for _, state := range t.states {
-		if state.placement == nil && now.Sub(state.requestedAt) >= missingInterval {
-			missing = append(missing, state)
-		}
-	}
+	missing := parallel.Filter(t.states, func(state *videoState) bool {
+		return state.placement == nil && now.Sub(state.requestedAt) >= missingInterval
+	})
 	getPriority := func(state *videoState) float64 {
 		if state.premiere != nil {
 			return math.Inf(1)

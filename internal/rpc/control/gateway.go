@@ -20,7 +20,7 @@ type EncodedGatewayPoll = gatewayPoll[*cbor.RawMessage]
 
 // EncodePlan returns the Plan of an EncodedGatewayPoll.
 func EncodePlan(plan *model.Plan) *cbor.RawMessage {
-	return new(cbor.RawMessage(must(encoding.Marshal(plan))))
+	return new(encodeCompactPlan(plan))
 }
 
 type gatewayPoll[Plan any] struct {
