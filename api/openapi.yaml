@@ -123,6 +123,115 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangeList"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/site:
+    get:
+      operationId: getSite
+      summary: Show the cluster's role
+      parameters:
+        - {name: with_mirrors, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/site/promote:
+    post:
+      operationId: promoteSite
+      summary: Make a standby the primary; 409 for another revision
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Promotion"}}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/site/demote:
+    post:
+      operationId: demoteSite
+      summary: Make the cluster a standby, or change the settings of one; 409 for another revision
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/StandbyUpdate"}}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/mirror:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getMirrorState
+      summary: Wait up to 10 s until a standby has the video's writes; 409 without a mirror
+      parameters:
+        - {name: cursor, in: query, description: "That of the previous response, so that later writes do not count.", schema: {type: string}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MirrorState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/mirror/progress:
+    put:
+      operationId: putMirrorProgress
+      summary: Store the checkpoint of a process of vodstore mirror
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MirrorProgress"}}}
+      responses:
+        "204": {description: Stored.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/mirror/snapshots:
+    get:
+      operationId: getSnapshots
+      summary: Read the state of videos for another site
+      parameters:
+        - {name: id, in: query, schema: {type: array, maxItems: 32, items: {type: string}}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: applySnapshots
+      summary: Apply another site's state of videos, apart from their bytes
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotList"}}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotResultList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/mirror/videos/{id}:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getStoredVersion
+      summary: Read the manifest and the objects of a version for another site
+      parameters:
+        - {name: version, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putStoredVersion
+      summary: Store another site's version, which is followed by a SnapshotList of its video
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/videos/{id}/link:
     parameters: [{$ref: "#/components/parameters/VideoID"}]
     get:
@@ -923,6 +1032,87 @@ components:
         videos: {type: array, items: {$ref: "#/components/schemas/DeletedVideo"}}
         cursor: {type: string, description: Continues after this page. The last has none.}
         retention_seconds: {type: number, description: How long the gateway's deletes can be undone.}
+    Site:
+      type: object
+      required: [cluster_id, role, epoch, revision, time]
+      properties:
+        cluster_id: {type: string}
+        role: {type: string, enum: [primary, standby]}
+        epoch: {type: integer, format: int64, description: Increases with each promotion.}
+        revision: {type: integer, format: int64}
+        peer_id: {type: string, description: "The cluster that a standby follows, or that a primary followed."}
+        since: {type: string, format: date-time}
+        needs_merge: {type: boolean, description: A former primary may have writes that its successor lacks.}
+        lease_seconds: {type: number}
+        serves_until: {type: string, format: date-time, description: The end of a standby's lease. Only with with_mirrors.}
+        time: {type: string, format: date-time}
+        ticket: {type: string, format: byte}
+        signing_keys: {type: array, items: {type: string}, description: Fingerprints.}
+        mirrors: {type: array, items: {$ref: "#/components/schemas/MirrorProgress"}}
+    Promotion:
+      type: object
+      required: [revision]
+      properties:
+        revision: {type: integer, format: int64}
+    StandbyUpdate:
+      type: object
+      required: [revision]
+      properties:
+        revision: {type: integer, format: int64}
+        primary_id: {type: string}
+        epoch: {type: integer, format: int64}
+        current_at: {type: string, format: date-time}
+        lease_seconds: {type: number, minimum: 5}
+        merged: {type: boolean}
+    MirrorState:
+      type: object
+      required: [mirrored, cursor]
+      properties:
+        mirrored: {type: boolean}
+        cursor: {type: string}
+    MirrorProgress:
+      type: object
+      required: [source_id, target_id, epoch, shard_index, shard_count]
+      properties:
+        source_id: {type: string}
+        target_id: {type: string}
+        epoch: {type: integer, format: int64}
+        shard_index: {type: integer, format: int64}
+        shard_count: {type: integer, format: int64}
+        phase: {type: string, enum: [merge_target, merge_source, merged, takedowns, copy]}
+        compared_id: {type: string}
+        compared_at: {type: string, format: date-time}
+        cursor: {type: string}
+        backlog_cursor: {type: string}
+        pending: {type: array, items: {type: string}}
+        pending_bytes: {type: integer, format: int64}
+        failures: {type: object, additionalProperties: {type: string}}
+        takedowns_at: {type: string, format: date-time}
+        source_time: {type: string, format: date-time}
+        caught_up_at: {type: string, format: date-time, description: The standby has every write from before it.}
+    SnapshotList:
+      type: object
+      required: [snapshots]
+      properties:
+        snapshots: {type: array, items: {type: object, properties: {id: {type: string}, state: {type: string, format: byte}, error: {type: string}}}}
+        ticket: {type: string, format: byte}
+        merge: {type: boolean}
+    SnapshotResult:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string}
+        changed: {type: boolean}
+        superseded: {type: boolean}
+        missing_version: {type: string}
+        missing_bytes: {type: integer, format: int64}
+        conflicts: {type: array, items: {type: string}}
+        error: {type: string}
+    SnapshotResultList:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/SnapshotResult"}}
     Purge:
       type: object
       properties:

@@ -73,7 +73,7 @@ func newHTTPClient(idleTimeout time.Duration, allowsHTTP2 bool) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		Protocols:             &protocols,
-		MaxIdleConnsPerHost:   64,
+		MaxIdleConnsPerHost:   512,
 		IdleConnTimeout:       time.Minute,
 		ExpectContinueTimeout: time.Second,
 		DisableCompression:    true,

@@ -40,6 +40,8 @@ type request struct {
 	slowResponse bool
 	// hasNoEffect omits the idempotency key.
 	hasNoEffect bool
+	// needsOwnConnection avoids HTTP/2, whose streams would share one window on a long link.
+	needsOwnConnection bool
 }
 
 // ErrUnreachable means that a request got no response.
@@ -82,7 +84,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 		defer c.watchGateway(ctx, gateway, func() { cancel(errIdle) })()
 	}
 	httpClient := c.config.HTTPClient
-	if call.trailer != nil {
+	if call.trailer != nil || call.needsOwnConnection {
 		httpClient, outgoing = c.trailerClient, omitTrailerOnHTTP2(outgoing)
 	}
 	response, err := httpClient.Do(outgoing)

@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/cli/export"
 	"github.com/sovira/vodstore/internal/cli/importer"
+	"github.com/sovira/vodstore/internal/cli/standby"
 	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
@@ -29,7 +30,7 @@ type commandLine struct {
 
 	Upload    upload.Command       `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
 	Import    importer.Command     `cmd:"" group:"Videos" help:"Store the videos and packages of an S3 bucket."`
-	Mirror    export.Command       `cmd:"" group:"Videos" help:"Copy all videos to an S3 bucket, as plain files that import restores."`
+	Mirror    export.Command       `cmd:"" group:"Videos" help:"Copy all videos to a standby cluster, or to an S3 bucket as plain files that import restores."`
 	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
 	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
 	Search    cli.SearchCommand    `cmd:"" group:"Videos" help:"Find the videos whose IDs contain some words."`
@@ -57,6 +58,7 @@ type commandLine struct {
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
 	ViewCounts cli.ViewCountsCommand `cmd:"" group:"Operations" help:"Load view counts from another system, which decide what gets read replicas."`
 	Node       admin.NodeCommand     `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
+	Site       standby.Command       `cmd:"" group:"Operations" help:"Show the role of the cluster, promote a standby or demote the primary."`
 	Completion cli.CompletionCommand `cmd:"" group:"Operations" help:"Print the shell completion script."`
 
 	Server serverCommands `embed:""`

@@ -38,7 +38,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 		switch {
 		case goType.Kind() == reflect.Pointer:
 			compare(name, goType.Elem(), schema)
-		case goType.Kind() == reflect.Slice:
+		case goType.Kind() == reflect.Slice && goType.Elem().Kind() != reflect.Uint8:
 			compare(name, goType.Elem(), schema.Items.Value)
 		case goType.Kind() == reflect.Struct && goType != reflect.TypeFor[time.Time]():
 			var keys []string
@@ -56,7 +56,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
-		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{},
+		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.Site{}, api.SnapshotResultList{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)

@@ -27,7 +27,7 @@ func printCopyReminder(path string) {
 
 type addTokenCommand struct {
 	Name   string   `arg:"" help:"Identifies the token in audit lines."`
-	Scopes []string `name:"scope" required:"" help:"One or more of links, upload, download, delete, erase and operate."`
+	Scopes []string `name:"scope" required:"" help:"One or more of links, upload, download, delete, erase, operate and mirror."`
 }
 
 func (c *addTokenCommand) Run(loaded *credentials.Credentials) error {

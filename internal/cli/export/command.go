@@ -13,11 +13,12 @@ import (
 	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/cli/s3bucket"
+	"github.com/sovira/vodstore/internal/cli/standby"
 )
 
 // Command is `vodstore mirror`.
 type Command struct {
-	Copy   runCommand    `cmd:"" name:"run" default:"withargs" help:"Copy until the target has caught up. This is the default: vodstore mirror --to s3://BUCKET/PREFIX"`
+	Copy   runCommand    `cmd:"" name:"run" default:"withargs" help:"Copy until the target has caught up. This is the default: vodstore mirror --to URL"`
 	Status statusCommand `cmd:"" help:"Show how far the target is behind, and the videos that have failed."`
 	Verify verifyCommand `cmd:"" help:"Read every exported video, and check its SHA-256."`
 }
@@ -28,14 +29,16 @@ func (c *Command) Help() string {
 
 Examples:
 
+	vodstore mirror --to https://site-b --to-token TOKEN --follow
 	vodstore mirror --to s3://archive/library --follow
 	vodstore mirror status --to s3://archive/library
 	vodstore import s3://archive/library`
 }
 
 type targetFlags struct {
-	To string          `required:"" placeholder:"URL" help:"s3://BUCKET or s3://BUCKET/PREFIX."`
-	S3 s3bucket.Config `embed:"" group:"S3"`
+	To      string          `required:"" placeholder:"URL" help:"The gateways of another cluster, separated by commas, or s3://BUCKET or s3://BUCKET/PREFIX."`
+	ToToken string          `placeholder:"TOKEN" help:"API token of the target cluster."`
+	S3      s3bucket.Config `embed:"" group:"S3"`
 }
 
 func (f *targetFlags) openArchive() (archive, error) {
@@ -60,7 +63,7 @@ func (f *targetFlags) openExisting(ctx context.Context) (archive, error) {
 }
 
 type workerFlags struct {
-	Parallel   int    `default:"8" help:"Number of concurrent videos."`
+	Parallel   int    `default:"8" help:"Number of concurrent videos. A cluster gets up to 32 times as many small ones."`
 	ShardCount uint64 `default:"1" help:"Number of processes that divide the videos."`
 	ShardIndex uint64 `help:"The part of this process, from 0."`
 	WorkDir    string `type:"existingdir" help:"Holds the videos in transfer. Default: the temporary directory."`
@@ -77,13 +80,16 @@ type runCommand struct {
 	Follow             bool          `help:"Keep copying each change."`
 	Retention          time.Duration `default:"168h" help:"How long the files of a deleted or replaced video stay in the bucket."`
 	Compare            bool          `help:"Compare all videos again, instead of continuing from the last run."`
-	TakeOver           bool          `help:"Continue the export of another cluster, which this one replaces."`
+	TakeOver           bool          `help:"Continue the export of another cluster, which this one replaces, or make a cluster that has videos a standby."`
+	Lease              time.Duration `placeholder:"DURATION" help:"How long the standby serves viewers while it gets no news of takedowns. Default: unchanged, at first 1h."`
 	command.Connection `embed:""`
 }
 
 func (c *runCommand) Run(ctx context.Context, connection *client.Client) error {
 	if c.Retention < 0 {
 		return fmt.Errorf("--retention is %s, expected at least 0", c.Retention)
+	} else if c.isCluster() {
+		return c.mirrorToCluster(ctx, connection)
 	}
 	target, err := c.openArchive()
 	if err != nil {
@@ -106,6 +112,13 @@ type statusCommand struct {
 
 // Run fails if a video has failed.
 func (c *statusCommand) Run(ctx context.Context) error {
+	if c.isCluster() {
+		connection, err := c.connectTarget()
+		if err != nil {
+			return err
+		}
+		return standby.PrintStatus(ctx, connection, &command.Connection{JSON: c.JSON}, c.MaxLag)
+	}
 	target, err := c.openExisting(ctx)
 	if err != nil {
 		return err
@@ -159,6 +172,9 @@ type verifyCommand struct {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	if c.isCluster() {
+		return errors.New("only an export can be verified this way: run vodstore mirror --compare, and vodstore verify on the standby")
+	}
 	target, err := c.openExisting(ctx)
 	if err != nil {
 		return err

@@ -65,6 +65,12 @@ func (r *report) addResult(id string, result outcome, err error) (failure error)
 	} else if err != nil {
 		result, reason, failure = outcomeFailed, err.Error(), err
 	}
+	r.printResult(id, result, reason)
+	return failure
+}
+
+// printResult also counts the result. The caller holds the mutex.
+func (r *report) printResult(id string, result outcome, reason string) {
 	switch r.counts[result]++; {
 	case result == outcomeUnchanged:
 	case r.isJSON:
@@ -72,7 +78,6 @@ func (r *report) addResult(id string, result outcome, err error) (failure error)
 	default:
 		fmt.Println(strings.TrimSpace(fmt.Sprintf("%s\t%s\t%s", result, id, command.EscapeControls(reason))))
 	}
-	return failure
 }
 
 // finish prints the summary, which is the error if failureCount is positive.

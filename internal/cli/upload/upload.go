@@ -39,6 +39,7 @@ type Command struct {
 	SegmentBytes       bytesize.Size       `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
 	ResumableBytes     bytesize.Size       `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
 	Period             command.PeriodFlags `embed:"" prefix:"available-"`
+	WaitMirrored       bool                `help:"Return only once a standby has the video too."`
 	command.Connection `embed:""`
 }
 
@@ -154,7 +155,17 @@ func (c *Command) uploadDirectory(ctx context.Context, connection *client.Client
 	return command.PrintSummary(display.Stderr, totals.FailureCount, totals.FormatSummary())
 }
 
-func (c *Command) upload(ctx context.Context, connection *client.Client, display *command.Progress, job Job) (result Result, err error) {
+func (c *Command) upload(ctx context.Context, connection *client.Client, display *command.Progress, job Job) (Result, error) {
+	result, err := c.storeVideo(ctx, connection, display, job)
+	if err == nil && c.WaitMirrored {
+		if err = connection.WaitUntilMirrored(ctx, job.ID); err != nil {
+			err = fmt.Errorf("video %q is stored, but not known to be mirrored: %w", job.ID, err)
+		}
+	}
+	return result, err
+}
+
+func (c *Command) storeVideo(ctx context.Context, connection *client.Client, display *command.Progress, job Job) (result Result, err error) {
 	result = Result{ID: job.ID, Path: job.path}
 	if job.err != nil {
 		return result, job.err

@@ -62,6 +62,17 @@ func (a Availability) Restricts(previous Availability) bool {
 	return !previous.IsWithdrawn && cmp.Or(a.IsWithdrawn, a.From.After(previous.From), endsEarlier)
 }
 
+// Intersect returns the availability that allows only what both do.
+func (a Availability) Intersect(other Availability) Availability {
+	if a.IsWithdrawn = a.IsWithdrawn || other.IsWithdrawn; other.From.After(a.From) {
+		a.From = other.From
+	}
+	if !other.Until.IsZero() && (a.Until.IsZero() || other.Until.Before(a.Until)) {
+		a.Until = other.Until
+	}
+	return a
+}
+
 // Publish ends a withdrawal, and removes the bounds that exclude now.
 func (a *Availability) Publish(now time.Time) {
 	if a.IsWithdrawn = false; now.Before(a.From) {

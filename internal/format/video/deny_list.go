@@ -32,6 +32,10 @@ type DenyList struct {
 	Entries     []DenyEntry `cbor:"3,keyasint,omitempty"` // sorted by Pattern
 	// IsIncomplete means that some hides may be recorded only in the patterns of versions, as by v0.7.0.
 	IsIncomplete bool `cbor:"4,keyasint,omitempty"`
+	// ChangeOrder is the cluster's time of the last change, in nanoseconds.
+	ChangeOrder uint64 `cbor:"5,keyasint,omitempty"`
+	// Site is set in the list of one reserved ID.
+	Site *Site `cbor:"6,keyasint,omitempty"`
 }
 
 // DenyEntry hides the files of Pattern, except those of Exceptions. All patterns are in Unicode NFC.

@@ -37,3 +37,13 @@ type Site struct {
 	// NeedsMerge means that a standby was the primary, and may have writes that its successor lacks.
 	NeedsMerge bool `cbor:"7,keyasint,omitempty"`
 }
+
+// Promote returns the state of a standby that becomes the primary at now.
+func (s Site) Promote(now, mirroredUntil time.Time) Site {
+	return Site{Epoch: s.Epoch + 1, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease}
+}
+
+// Demote returns the state of a primary that becomes a standby, and has every takedown from before currentAt.
+func (s Site) Demote(currentAt time.Time) Site {
+	return Site{IsStandby: true, Epoch: s.Epoch, PeerID: s.PeerID, Since: currentAt.UTC(), Lease: s.Lease, NeedsMerge: true}
+}

@@ -27,6 +27,8 @@ func (s *Server) findVideoID(request *http.Request) (id string) {
 		id, _, _ = strings.Cut(rest, "/")
 	} else if rest, found := strings.CutPrefix(request.URL.Path, "/v1/trash/"); found {
 		id = rest
+	} else if rest, found := strings.CutPrefix(request.URL.Path, "/v1/mirror/videos/"); found {
+		id = rest
 	} else if strings.HasPrefix(request.URL.Path, tus.BasePath) {
 		id = tus.FindVideoID(s.getResumableDirectory(), request)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // commonPatterns are allowed by every scope.
-var commonPatterns = []string{"GET /v1/videos/{id}", "GET /v1/videos/{id}/availability"}
+var commonPatterns = []string{"GET /v1/videos/{id}", "GET /v1/videos/{id}/availability", "GET /v1/videos/{id}/mirror"}
 
 // patternsByScope lists the route patterns that each scope allows. An entry without a method allows
 // every method of that route. A route that is not listed needs a token with full access.
@@ -40,7 +40,11 @@ var patternsByScope = map[credentials.Scope][]string{
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
 		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
-		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/view-counts", "/v1/trash", "/v1/changes",
+		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/delays", "/v1/view-counts", "/v1/trash", "/v1/changes",
+		"/v1/site", "/v1/site/promote", "/v1/site/demote",
+	},
+	credentials.ScopeMirror: {
+		"GET /v1/videos", "/v1/changes", "/v1/site", "/v1/site/demote", "/v1/mirror/progress", "/v1/mirror/snapshots", "/v1/mirror/videos/{id}",
 	},
 }
 
@@ -114,13 +118,16 @@ func (s *Server) authorizeAPI(mux *http.ServeMux) http.Handler {
 			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
 			return
 		}
+		_, pattern := mux.Handler(request)
 		isWrite := isWriteMethod(request.Method)
 		if isWrite {
+			request = request.WithContext(catalog.WithActor(request.Context(), findActor(request, caller)))
+		}
+		if isWrite && (!slices.Contains(unauditedPatterns, pattern) || !caller.isAllowed(pattern)) {
 			audited := &auditedWriter{ResponseWriter: writer, logger: s.Node.Logger, tokenName: caller.Name, videoID: s.findVideoID(request), request: request}
 			defer audited.logOnce(0) // The handler aborted without a response.
-			writer, request = audited, request.WithContext(catalog.WithActor(request.Context(), findActor(request, caller)))
+			writer = audited
 		}
-		_, pattern := mux.Handler(request)
 		if pattern != "" && !caller.isAllowed(pattern) {
 			api.NewProblem(http.StatusForbidden, "token %q has the scopes %v, which do not allow %s", caller.Name, caller.Scopes, pattern).Write(writer)
 			return
@@ -128,6 +135,12 @@ func (s *Server) authorizeAPI(mux *http.ServeMux) http.Handler {
 		if isWrite && !s.WaitForClock(request.Context()) {
 			s.Responder.WriteError(writer, request, api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached too few metadata members and other nodes to check its clock"))
 			return
+		}
+		if isWrite {
+			if err := s.checkSiteRole(request, pattern); err != nil {
+				s.Responder.WriteError(writer, request, err)
+				return
+			}
 		}
 		if isWrite && request.ContentLength != 0 {
 			request.Body = &revocableBody{ReadCloser: request.Body, checkToken: func() error { return s.checkRevocation(authorization, pattern) }}

@@ -36,6 +36,8 @@ func (s *Server) NewHandler(ctx context.Context) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.Site = s.newSiteServer()
+	go s.Site.Run(ctx)
 	apiMux := s.newAPIMux()
 	apiMux.Handle(tus.BasePath, s.addResumableAttempt(resumable))
 
@@ -106,6 +108,7 @@ func (s *Server) newAPIMux() *http.ServeMux {
 	} {
 		mux.Handle(pattern, s.Responder.Adapt(handler))
 	}
+	s.addSiteRoutes(mux)
 	return mux
 }
 

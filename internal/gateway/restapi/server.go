@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/httpio"
 	"github.com/sovira/vodstore/internal/gateway/secrets"
 	"github.com/sovira/vodstore/internal/gateway/service"
+	"github.com/sovira/vodstore/internal/gateway/site"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -23,7 +24,9 @@ type Server struct {
 	Admin     *adminapi.Server
 	Secrets   *secrets.Store
 	Responder *httpio.Responder
-	Pauses    *pause.Clock
+	// Site is set by NewHandler.
+	Site   *site.Server
+	Pauses *pause.Clock
 	// BodyMemoryBytes bounds the large JSON bodies of each operation.
 	BodyMemoryBytes int64
 	// AddRebuildGate refuses the requests that an incomplete catalog must not answer.

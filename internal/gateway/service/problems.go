@@ -25,6 +25,8 @@ var statusByError = []struct {
 	{catalog.ErrOutcomeUnknown, http.StatusConflict},
 	{catalog.ErrUpgradeIncomplete, http.StatusConflict},
 	{catalog.ErrVersionTrashed, http.StatusConflict},
+	{catalog.ErrStandby, http.StatusConflict},
+	{catalog.ErrSiteChanged, http.StatusConflict},
 	{videostate.ErrIDInUse, http.StatusConflict},
 	{changelog.ErrCursorExpired, http.StatusGone},
 	{changelog.ErrInvalidCursor, http.StatusBadRequest},

@@ -228,7 +228,7 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 		}
 	}
 	s.addRecordWrites(prepared, &next, len(events.Removals) > 0)
-	if _, isDelete := command.Action.(videostate.Delete); isDelete { // Each delete writes the key, which guards the video in a rebuild.
+	if _, isDelete := command.Action.(videostate.Delete); isDelete || next.Deletions != s.Deletions { // Each delete writes the key, which guards the video in a rebuild.
 		prepared.operations = append(prepared.operations, putDeletions(s.ID, next.Deletions))
 	}
 	if events.RestrictionOrder > 0 {

@@ -22,7 +22,7 @@ func putDenyList(id string, list *video.DenyList) clientv3.Op {
 
 // replaceDenyList advances the order of list, and returns the change that writes it, without conditions. current may be nil.
 func (c *Catalog) replaceDenyList(id string, list *video.DenyList, incarnation uint64, current *video.Record, needsNotice bool) *change {
-	list.Incarnation, list.Sequence = max(list.Incarnation, incarnation), list.Sequence+1
+	list.Incarnation, list.Sequence, list.ChangeOrder = max(list.Incarnation, incarnation), list.Sequence+1, schema.EncodeTime(c.Now())
 	batch := MarkerBatch{VideoID: id, Markers: listDenyListMarkers(video.Reference{ID: id}, list)}
 	marker := &batch.Markers[0]
 	if current != nil { // A marker beside a fragment never expires.

@@ -203,14 +203,22 @@ func countOperationBytes(operations []clientv3.Op) (byteCount int) {
 	return byteCount
 }
 
-func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) error {
-	next, laterBatches, err := c.prepareFileEdit(ctx, id, files)
-	if err != nil {
-		return err
+// prepareFileChange is prepareFileEdit with conditions and the entry of the change log.
+func (c *Catalog) prepareFileChange(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) (next *change, laterBatches []MarkerBatch, err error) {
+	if next, laterBatches, err = c.prepareFileEdit(ctx, id, files); err != nil {
+		return nil, nil, err
 	}
 	if next.conditions = conditions; len(next.operations) > 0 {
 		next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPublicFiles, files.Versions[0].Record, getActor(ctx), c.Now())}
 		next.changes[0].AddNotices(next.markers.Markers)
+	}
+	return next, laterBatches, nil
+}
+
+func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) error {
+	next, laterBatches, err := c.prepareFileChange(ctx, id, files, conditions)
+	if err != nil {
+		return err
 	}
 	wasSent := false
 	err = c.updateOnce(ctx, id, &Receipt{}, func(context.Context) (*change, error) {

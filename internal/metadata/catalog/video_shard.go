@@ -22,6 +22,7 @@ type shard struct {
 	rebuiltSuspension atomic.Value
 	publications      singleflight.Group // by readers
 	reservation       incarnationReservation
+	site              atomic.Pointer[knownSite] // nil after a rejected write
 }
 
 // change is a kv.Change of videos.
@@ -32,6 +33,8 @@ type change struct {
 	markers MarkerBatch
 	// changes are its entries of the change log.
 	changes []videostate.Change
+	// isMirrored means that conditions cover the site's role.
+	isMirrored bool
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
 }
@@ -48,7 +51,11 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 		if err != nil || next == nil {
 			return nil, err
 		}
-		encoded, expected := &kv.Change{Conditions: slices.Clip(next.conditions), Operations: slices.Clip(next.operations)}, getHistory(ctx)
+		hasRole, err := s.listSiteConditions(ctx, next)
+		if err != nil {
+			return nil, err
+		}
+		encoded, expected := &kv.Change{Conditions: slices.Concat(next.conditions, hasRole), Operations: slices.Clip(next.operations)}, getHistory(ctx)
 		if expected != nil {
 			encoded.Conditions = append(encoded.Conditions, expected.isUnchanged())
 			if attempt := GetAttempt(ctx); attempt != nil { // A hide may have effects before its receipt.
@@ -63,6 +70,7 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 		}
 		encoded.OnOutcome = func(ctx context.Context, outcome kv.Outcome) error {
 			if next.wasRejected = outcome == kv.OutcomeRejected; next.wasRejected && expected != nil {
+				s.site.Store(nil)
 				return s.checkHistory(ctx, expected)
 			} else if outcome == kv.OutcomeApplied && expected != nil && len(next.markers.Markers) > 0 {
 				expected.hasPendingWrite.Store(true)

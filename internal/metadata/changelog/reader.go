@@ -93,6 +93,13 @@ func formatCursor(positions []position) string {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, uint32(xxh3.Hash(encoded))))
 }
 
+// HasPassed reports whether a reader at cursor has read every entry before other. Both are of a catalog with shardCount shards.
+func HasPassed(cursor, other string, shardCount int) bool {
+	positions, err := parseCursor(cursor, shardCount)
+	others, otherErr := parseCursor(other, shardCount)
+	return err == nil && otherErr == nil && slices.EqualFunc(positions, others, func(a, b position) bool { return a.historyHash == b.historyHash && a.number >= b.number })
+}
+
 // Read returns up to limit entries after cursor, from the logs of all shards of the cluster.
 func Read(ctx context.Context, clusterID string, shards []ShardReader, cursor string, filter Filter, limit int) (page Page, err error) {
 	positions := make([]position, len(shards))

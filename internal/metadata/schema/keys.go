@@ -71,6 +71,8 @@ const (
 	LogEndKey = "c/log-end"
 	// LogCursorPrefix + <consumer> holds the number of the last entry that the consumer has handled.
 	LogCursorPrefix = "c/log-cursor/"
+	// SiteFenceKey holds a copy of the site's role, on which writes are conditional. No backup has it.
+	SiteFenceKey = "c/site"
 	// PurgeNoticePrefix + <due time>/<random> holds a PurgeNotice from its first attempt until its delivery. Rebuilds and v0.7.0 store it there at once.
 	PurgeNoticePrefix = "purge/"
 	// TombstonePrefix + <version> holds the time at which a version that will never be referenced
@@ -113,6 +115,8 @@ const (
 	// controller has read it. It holds the video.Premiere, without viewers after a deletion.
 	PremiereChangePrefix = "premiere-change/"
 	RebalanceTargetsKey  = "controller/rebalance-targets" // []RebalanceTarget
+	// MirrorProgressPrefix + <target cluster>/<index>-of-<count> holds an api.MirrorProgress as JSON. No backup has it.
+	MirrorProgressPrefix = "mirror/"
 	// OpenedShardPrefix names the other shards that have had ShardCountKey.
 	OpenedShardPrefix = "c/opened-shard/"
 )

@@ -28,10 +28,11 @@ const (
 	ScopeDelete   Scope = "delete"
 	ScopeErase    Scope = "erase"
 	ScopeOperate  Scope = "operate"
+	ScopeMirror   Scope = "mirror"
 )
 
 // AllScopes lists the valid scopes.
-var AllScopes = []Scope{ScopeLinks, ScopeUpload, ScopeDownload, ScopeDelete, ScopeErase, ScopeOperate}
+var AllScopes = []Scope{ScopeLinks, ScopeUpload, ScopeDownload, ScopeDelete, ScopeErase, ScopeOperate, ScopeMirror}
 
 // A line is: format version, name, SHA-256 of the token, scopes.
 var scopedTokenPattern = regexp.MustCompile(`^v1 ([\w.@-]{1,64}) ([0-9a-f]{64}) (\S+)$`)

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/sovira/vodstore/api"
+)
+
+// GetSite returns the cluster's role and, if withMirrors is set, the progress of its mirrors.
+func (c *Client) GetSite(ctx context.Context, withMirrors bool) (site *api.Site, err error) {
+	path := "/v1/site"
+	if withMirrors {
+		path += "?with_mirrors=true"
+	}
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: path}, nil, &site)
+	return site, err
+}
+
+// PromoteSite makes a standby the primary. HasStatus(err, 409) means that its role has changed since revision.
+func (c *Client) PromoteSite(ctx context.Context, revision int64) (site *api.Site, err error) {
+	err = c.callJSON(ctx, request{method: http.MethodPost, path: "/v1/site/promote", hasNoEffect: true}, map[string]int64{"revision": revision}, &site)
+	return site, err
+}
+
+// DemoteSite makes the cluster a standby, or changes the settings of one.
+func (c *Client) DemoteSite(ctx context.Context, update api.StandbyUpdate) (site *api.Site, err error) {
+	err = c.callJSON(ctx, request{method: http.MethodPost, path: "/v1/site/demote", hasNoEffect: true}, update, &site)
+	return site, err
+}
+
+// WaitUntilMirrored returns once another site has every write of a video that was acknowledged before the call, or a later one.
+func (c *Client) WaitUntilMirrored(ctx context.Context, id string) error {
+	for state := (api.MirrorState{}); !state.IsMirrored; {
+		if err := c.callVideo(ctx, id, request{method: http.MethodGet, path: "/mirror?" + buildQuery(map[string]string{"cursor": state.Cursor}).Encode()}, nil, &state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// The remaining calls are those of `vodstore mirror`.
+
+// PutMirrorProgress stores a checkpoint.
+func (c *Client) PutMirrorProgress(ctx context.Context, progress *api.MirrorProgress) error {
+	return c.callJSON(ctx, request{method: http.MethodPut, path: "/v1/mirror/progress", hasNoEffect: true}, progress, nil)
+}
+
+// GetSnapshots takes up to api.MaxSnapshotCount IDs.
+func (c *Client) GetSnapshots(ctx context.Context, ids []string) (list *api.SnapshotList, err error) {
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/mirror/snapshots?" + url.Values{"id": ids}.Encode()}, nil, &list)
+	return list, err
+}
+
+// ApplySnapshots sends another site's snapshots.
+func (c *Client) ApplySnapshots(ctx context.Context, list *api.SnapshotList) ([]api.SnapshotResult, error) {
+	var results api.SnapshotResultList
+	err := c.callJSON(ctx, request{method: http.MethodPost, path: "/v1/mirror/snapshots", hasNoEffect: true}, list, &results)
+	return results.Results, err
+}
+
+// OpenStoredVersion returns the stored form of a version, which the caller closes. It makes one attempt, like PutStoredVersion.
+func (c *Client) OpenStoredVersion(ctx context.Context, gatewayNumber int, id, version string) (io.ReadCloser, error) {
+	call := request{method: http.MethodGet, path: "/v1/mirror/videos/" + id + "?version=" + version, needsOwnConnection: true}
+	response, err := c.send(ctx, c.config.Gateways[gatewayNumber%len(c.config.Gateways)], call)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// PutStoredVersion sends the result of OpenStoredVersion, followed by an api.SnapshotList of the video. size is -1 if it is unknown.
+// It makes one attempt, to the gateway of gatewayNumber modulo their count.
+func (c *Client) PutStoredVersion(ctx context.Context, gatewayNumber int, id string, body io.Reader, size int64) (result api.SnapshotResult, err error) {
+	call := request{method: http.MethodPut, path: "/v1/mirror/videos/" + id, body: body, size: size, hasNoEffect: true, needsOwnConnection: true}
+	err = c.sendAndDecode(ctx, c.config.Gateways[gatewayNumber%len(c.config.Gateways)], call, &result)
+	return result, err
+}

@@ -1,0 +1,188 @@
+// Package standby keeps a second cluster equal to the first, and changes their roles (docs/second-site.md).
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const retryInterval = time.Second
+
+// errRoleChanged ends a session, and begins the next.
+var errRoleChanged = errors.New("the role of a site has changed")
+
+// refusalError is a pair of sites that no retry makes mirrorable.
+type refusalError struct{ error }
+
+// Site is the part of client.Client that a Mirror uses for either cluster.
+type Site interface {
+	siteRoles
+	siteVideos
+}
+
+type siteRoles interface {
+	GetSite(ctx context.Context, withMirrors bool) (*api.Site, error)
+	DemoteSite(context.Context, api.StandbyUpdate) (*api.Site, error)
+	PutMirrorProgress(context.Context, *api.MirrorProgress) error
+}
+
+// Mirror is one process of `vodstore mirror` whose target is a cluster.
+type Mirror struct {
+	Source, Target         Site
+	Parallel               int
+	ShardIndex, ShardCount uint64
+	// Lease is 0 to keep the target's.
+	Lease time.Duration
+	// TakesOver accepts a target with videos that is no standby of the source, and omits the merge of a former primary.
+	Follows, Compares, TakesOver bool
+	// OnResult receives the outcome of a video, and OnWarning anything else. Both are called concurrently.
+	OnResult  func(id string, outcome Outcome, reason string)
+	OnWarning func(string)
+}
+
+// Outcome is what a Mirror has done for one video.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeCopied   Outcome = "copied"
+	OutcomeUpdated  Outcome = "updated"
+	OutcomeMerged   Outcome = "merged"
+	OutcomeConflict Outcome = "conflict"
+	OutcomeFailed   Outcome = "failed"
+)
+
+// Run returns the number of videos that have failed, once the target has caught up or, with Follows, ctx has ended.
+func (m *Mirror) Run(ctx context.Context) (failureCount int, _ error) {
+	for {
+		source, target, err := m.attach(ctx)
+		if err == nil {
+			next := newSession(m, source, target)
+			m.Compares, m.TakesOver = m.Compares && target.NeedsMerge, false
+			failureCount, err = next.run(ctx)
+		}
+		switch {
+		case m.Follows && ctx.Err() != nil:
+			return failureCount, nil
+		case errors.Is(err, errRoleChanged):
+		case err == nil || m.isFatal(err):
+			return failureCount, err
+		default:
+			m.OnWarning("retrying: " + err.Error())
+			wait.Sleep(ctx, retryInterval)
+		}
+	}
+}
+
+func (m *Mirror) isFatal(err error) bool {
+	_, isRefusal := errors.AsType[refusalError](err)
+	return !m.Follows || isRefusal || errors.Is(err, errRoleChanged) || client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) || client.HasStatus(err, http.StatusBadRequest)
+}
+
+func (m *Mirror) readSites(ctx context.Context, withMirrors bool) (source, target *api.Site, err error) {
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		source, err = m.Source.GetSite(ctx, false)
+		return wrapSiteError("source", err)
+	})
+	reads.Go(func() (err error) {
+		target, err = m.Target.GetSite(ctx, withMirrors)
+		return wrapSiteError("target", err)
+	})
+	err = reads.Wait()
+	return source, target, err
+}
+
+func wrapSiteError(name string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s cluster: %w", name, err)
+	}
+	return nil
+}
+
+// attach makes the target a standby of the source, or fences the source if the target has succeeded it.
+func (m *Mirror) attach(ctx context.Context) (source, target *api.Site, err error) {
+	if source, target, err = m.readSites(ctx, true); err != nil {
+		return nil, nil, err
+	}
+	update := api.StandbyUpdate{Revision: target.Revision, PrimaryID: source.ClusterID, Epoch: max(source.Epoch, target.Epoch), LeaseSeconds: m.Lease.Seconds(), IsMerged: m.TakesOver}
+	isFollowing := target.Role == api.RoleStandby && target.PeerID == source.ClusterID
+	switch {
+	case source.ClusterID == target.ClusterID:
+		return nil, nil, refusalError{fmt.Errorf("the source and the target are both cluster %s", source.ClusterID)}
+	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && target.Epoch > source.Epoch:
+		return nil, nil, m.fenceSource(ctx, source, target)
+	case isFollowing && !target.NeedsMerge && (source.Role == api.RolePrimary || source.NeedsMerge): // A demoted source completes a planned switch.
+	case source.Role != api.RolePrimary:
+		return nil, nil, refusalError{fmt.Errorf("the source, cluster %s, is a standby: mirror its primary, or promote it", source.ClusterID)}
+	case source.PeerID == target.ClusterID && (target.Role == api.RoleStandby || source.Epoch > target.Epoch):
+		update.CurrentAt = source.Since
+	default:
+		if update.IsMerged = true; target.Revision > 0 { // The checkpoints of its earlier roles must not apply.
+			update.Epoch = max(source.Epoch, target.Epoch+1)
+		}
+		if err := m.checkTargetIsEmpty(ctx, target); err != nil {
+			return nil, nil, err
+		}
+	}
+	if !isFollowing || update.Epoch != target.Epoch || m.Lease > 0 && update.LeaseSeconds != target.LeaseSeconds || update.IsMerged && target.NeedsMerge {
+		if target, err = m.Target.DemoteSite(ctx, update); err != nil {
+			return nil, nil, m.explainConflict(ctx, m.Target, update.Revision, wrapSiteError("target", err))
+		}
+	}
+	if !haveCommonSigningKeys(source, target) {
+		m.OnWarning("the sites have different signing keys, so the links of one do not work on the other: copy the file signing-keys to the standby's gateways")
+	}
+	return source, target, nil
+}
+
+// explainConflict returns errRoleChanged if site no longer has revision, as after the same request of another process.
+func (m *Mirror) explainConflict(ctx context.Context, site Site, revision int64, err error) error {
+	if latest, readErr := site.GetSite(ctx, false); readErr == nil && latest.Revision != revision {
+		return errRoleChanged
+	}
+	return err
+}
+
+func (m *Mirror) checkTargetIsEmpty(ctx context.Context, target *api.Site) error {
+	if m.TakesOver {
+		return nil
+	}
+	ids, err := listIDs(ctx, m.Target, "", 1)
+	if err == nil && len(ids) > 0 {
+		err = m.explainConflict(ctx, m.Target, target.Revision, refusalError{fmt.Errorf(
+			"the target, cluster %s, has videos and is no standby of the source: --take-over makes it one, and replaces its videos that have the source's IDs", target.ClusterID)})
+	}
+	return err
+}
+
+// fenceSource returns an error that ends the mirror, unless the fence must be repeated.
+func (m *Mirror) fenceSource(ctx context.Context, source, target *api.Site) error {
+	_, err := m.Source.DemoteSite(ctx, api.StandbyUpdate{Revision: source.Revision, PrimaryID: target.ClusterID, Epoch: target.Epoch, CurrentAt: target.Since})
+	if err != nil {
+		return m.explainConflict(ctx, m.Source, source.Revision, fmt.Errorf("the target has been promoted, but the source still accepts writes: %w", err))
+	}
+	return newPromotedError(source, target)
+}
+
+func newPromotedError(source, target *api.Site) error {
+	return refusalError{fmt.Errorf("the target, cluster %s, has been promoted, so cluster %s is now a standby: run the mirror in the other direction", target.ClusterID, source.ClusterID)}
+}
+
+// haveCommonSigningKeys reports whether each site accepts the key with which the other signs.
+func haveCommonSigningKeys(source, target *api.Site) bool {
+	isAccepted := func(signer, verifier *api.Site) bool {
+		return len(signer.SigningKeys) > 0 && slices.Contains(verifier.SigningKeys, signer.SigningKeys[0])
+	}
+	return isAccepted(source, target) && isAccepted(target, source)
+}

@@ -1,0 +1,399 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	pollInterval       = 200 * time.Millisecond
+	checkpointInterval = 100 * time.Millisecond
+	// idleCheckpointInterval separates the checkpoints that only renew the lease.
+	idleCheckpointInterval = time.Second
+	// maxPendingCount bounds the transfers of the log, those of a comparison, and the videos whose settings have failed.
+	maxPendingCount = 1000
+	// A comparison lists pageSize videos for each process, once there is room for them.
+	pageSize     = 250
+	maxListedIDs = 1000
+)
+
+var errFinished = errors.New("the target has caught up")
+
+// session mirrors while the sites keep their roles. Changes of the log are applied at once, apart from their bytes, which
+// transfers copy. A comparison, and the changes for which there was no room, have transfers of their own.
+type session struct {
+	*Mirror
+	// A merge copies from the target to the source.
+	isMerge          bool
+	sender, receiver Site
+	source, target   *api.Site // at the start
+	pools            transferPools
+	tasks            *errgroup.Group
+
+	mutex sync.Mutex
+	// progress lacks the fields that copyProgress derives.
+	progress api.MirrorProgress
+	// ticket is the receiver's latest.
+	ticket []byte
+	// comparisonCount increases whenever the positions of a comparison and of the backlog are reset.
+	comparisonCount int
+	// omissionCount counts the transfers that followLog has left to the backlog.
+	omissionCount  int
+	transfers      map[string]*transfer
+	transferCounts [laneCount]int
+	unapplied      map[string]*failure
+	// goal is the source's time up to which a run without Follows copies.
+	goal time.Time
+}
+
+// failure is the last error of a video. Each is a new value.
+type failure struct {
+	reason       string
+	attemptCount int
+}
+
+func isMergePhase(phase api.MirrorPhase) bool {
+	return phase == api.PhaseMergeTarget || phase == api.PhaseMergeSource || phase == api.PhaseMerged
+}
+
+func newSession(mirror *Mirror, source, target *api.Site) *session {
+	s := &session{
+		Mirror: mirror, isMerge: target.NeedsMerge, sender: mirror.Source, receiver: mirror.Target, source: source, target: target, ticket: target.Ticket,
+		pools: newTransferPools(mirror.Parallel), transfers: map[string]*transfer{}, unapplied: map[string]*failure{}, goal: source.Time,
+		progress: api.MirrorProgress{SourceID: source.ClusterID, TargetID: target.ClusterID, Epoch: target.Epoch, ShardIndex: mirror.ShardIndex, ShardCount: mirror.ShardCount},
+	}
+	if s.isMerge {
+		s.sender, s.receiver, s.ticket, s.progress.Phase = mirror.Target, mirror.Source, source.Ticket, api.PhaseMergeTarget
+	}
+	for _, stored := range s.listCheckpoints(target) {
+		if stored.ShardIndex == mirror.ShardIndex && isMergePhase(stored.Phase) == s.isMerge {
+			for _, id := range stored.Pending {
+				s.unapplied[id] = &failure{}
+			}
+			if s.progress = stored; mirror.Compares && !s.isMerge {
+				s.progress.Cursor = ""
+			}
+		}
+	}
+	return s
+}
+
+// listCheckpoints returns those of the processes that divide the videos with this one.
+func (s *session) listCheckpoints(target *api.Site) []api.MirrorProgress {
+	return slices.DeleteFunc(slices.Clone(target.Mirrors), func(stored api.MirrorProgress) bool {
+		return stored.SourceID != s.source.ClusterID || stored.TargetID != target.ClusterID || stored.Epoch != target.Epoch || stored.ShardCount != s.ShardCount
+	})
+}
+
+func (s *session) run(ctx context.Context) (failureCount int, err error) {
+	if !s.isMerge && s.progress.Cursor == "" {
+		if err := s.startComparison(ctx, s.source.Time); err != nil {
+			return 0, err
+		}
+	}
+	var tasksContext context.Context
+	s.tasks, tasksContext = errgroup.WithContext(ctx)
+	s.repeatStep(tasksContext, pollInterval, s.followLog)
+	s.repeatStep(tasksContext, checkpointInterval, s.compareNextVideos)
+	s.repeatStep(tasksContext, pollInterval, s.readBacklog)
+	s.repeatStep(tasksContext, retryInterval, s.retryUnapplied)
+	for _, site := range []Site{s.Target, s.Source} {
+		s.repeatStep(tasksContext, checkpointInterval, s.newCheckpointWriter(site))
+	}
+	err = s.tasks.Wait()
+	final := s.copyProgress()
+	if errors.Is(err, errFinished) {
+		err = errors.Join(s.Target.PutMirrorProgress(ctx, final), s.Source.PutMirrorProgress(ctx, final))
+	}
+	return len(final.Failures), err
+}
+
+// repeatStep calls step until the session ends, and waits for interval unless it has more work.
+func (s *session) repeatStep(ctx context.Context, interval time.Duration, step func(context.Context) (hasMore bool, _ error)) {
+	s.tasks.Go(func() error {
+		for ctx.Err() == nil {
+			hasMore, err := step(ctx)
+			switch {
+			case ctx.Err() != nil:
+			case err != nil && (errors.Is(err, errFinished) || s.isFatal(err)):
+				return err
+			case err != nil:
+				s.OnWarning("retrying: " + err.Error())
+				wait.Sleep(ctx, retryInterval)
+			case !hasMore:
+				wait.Sleep(ctx, interval)
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// startComparison takes the cursor first, so each change is in a listing or in the log. sourceTime precedes the call.
+func (s *session) startComparison(ctx context.Context, sourceTime time.Time) error {
+	page, err := s.Source.ListChanges(ctx, client.ChangeOptions{After: api.CursorNow})
+	if err != nil {
+		return wrapSiteError("source", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.comparisonCount++
+	s.progress.Cursor, s.progress.BacklogCursor, s.progress.Phase, s.progress.ComparedID, s.progress.ComparedAt = page.Cursor, "", api.PhaseTakedowns, "", sourceTime
+	return nil
+}
+
+// followLog checks the roles, renews the ticket, and applies a page of changes.
+func (s *session) followLog(ctx context.Context) (hasMore bool, _ error) {
+	source, target, err := s.readSites(ctx, s.isMerge)
+	if err != nil {
+		return false, err
+	} else if source.Revision != s.source.Revision || target.Revision != s.target.Revision || source.ClusterID != s.source.ClusterID || target.ClusterID != s.target.ClusterID {
+		return false, errRoleChanged
+	} else if s.isMerge {
+		return false, s.checkMerge(ctx, source, target)
+	}
+	s.mutex.Lock()
+	cursor, wasCompared := s.progress.Cursor, s.progress.Phase == ""
+	s.ticket = target.Ticket
+	s.mutex.Unlock()
+	page, err := s.Source.ListChanges(ctx, client.ChangeOptions{After: cursor})
+	if client.HasStatus(err, http.StatusGone) {
+		s.OnWarning("the change log has expired or was rebuilt, so all videos are compared")
+		return true, s.startComparison(ctx, source.Time)
+	} else if err != nil {
+		return false, wrapSiteError("source", err)
+	}
+	isComplete, err := s.applyVideos(ctx, listChangedIDs(page.Changes), laneLog)
+	if err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.progress.Cursor = page.Cursor; !isComplete && s.progress.BacklogCursor == "" {
+		s.progress.BacklogCursor = cursor
+	}
+	if !wasCompared {
+		s.goal = source.Time
+	}
+	if page.HasMore || s.progress.Phase == api.PhaseTakedowns {
+		return page.HasMore, nil
+	} else if len(s.unapplied) == 0 {
+		if s.progress.SourceTime = source.Time; source.Role == api.RolePrimary { // A demoted source may lack the takedowns of its successor.
+			s.progress.TakedownsAt = target.Time
+		}
+	}
+	if !s.Follows && wasCompared && s.progress.BacklogCursor == "" && !s.isBusy() {
+		return false, errFinished
+	}
+	return false, nil
+}
+
+// isBusy reports whether a run without Follows has work left. The caller holds the mutex.
+func (s *session) isBusy() bool {
+	for _, pending := range s.transfers {
+		if (s.isMerge || !pending.since.After(s.goal)) && pending.attemptCount < maxAttemptCount {
+			return true
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.unapplied)), func(last *failure) bool { return last.attemptCount < maxAttemptCount })
+}
+
+// checkMerge ends the merge once every process has completed its part.
+func (s *session) checkMerge(ctx context.Context, source, target *api.Site) error {
+	s.mutex.Lock()
+	s.ticket = source.Ticket
+	failureCount := len(s.transfers) + len(s.unapplied)
+	hasFailed := !s.Follows && s.progress.Phase == api.PhaseMerged && failureCount > 0 && !s.isBusy()
+	s.mutex.Unlock()
+	if hasFailed {
+		return fmt.Errorf("%d videos of the former primary could not be merged: run the mirror again, or give them up with --take-over", failureCount)
+	}
+	merged := slices.DeleteFunc(s.listCheckpoints(target), func(stored api.MirrorProgress) bool {
+		return stored.Phase != api.PhaseMerged || len(stored.Pending) > 0
+	})
+	if uint64(len(merged)) < s.ShardCount {
+		return nil
+	} else if _, err := s.Target.DemoteSite(ctx, api.StandbyUpdate{Revision: target.Revision, IsMerged: true}); err != nil {
+		return wrapSiteError("target", err)
+	}
+	return errRoleChanged
+}
+
+// listChangedIDs puts the changes that may be takedowns first.
+func listChangedIDs(changes []api.Change) (ids []string) {
+	for _, isUpload := range []bool{false, true} {
+		for _, change := range changes {
+			if isUpload == (change.Operation == "upload") {
+				ids = append(ids, change.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// hasRoom reports whether a page fits the transfers of laneBulk. The caller holds the mutex.
+func (s *session) hasRoom() bool { return s.transferCounts[laneBulk]+pageSize <= maxPendingCount }
+
+// readBacklog applies a page of the changes whose transfers did not fit.
+func (s *session) readBacklog(ctx context.Context) (hasMore bool, _ error) {
+	s.mutex.Lock()
+	cursor, omissionCount, comparisonCount, hasRoom := s.progress.BacklogCursor, s.omissionCount, s.comparisonCount, s.hasRoom()
+	s.mutex.Unlock()
+	if cursor == "" || !hasRoom {
+		return false, nil
+	}
+	page, err := s.Source.ListChanges(ctx, client.ChangeOptions{After: cursor, Limit: min(maxListedIDs, pageSize*int(s.ShardCount))})
+	if client.HasStatus(err, http.StatusGone) {
+		return false, s.restartComparison(ctx)
+	} else if err != nil {
+		return false, wrapSiteError("source", err)
+	} else if _, err := s.applyVideos(ctx, listChangedIDs(page.Changes), laneBulk); err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.comparisonCount == comparisonCount {
+		if s.progress.BacklogCursor = page.Cursor; !page.HasMore && s.omissionCount == omissionCount {
+			s.progress.BacklogCursor = ""
+		}
+	}
+	return page.HasMore, nil
+}
+
+// restartComparison lists the source's videos again. followLog keeps its cursor, so no takedown is missed.
+func (s *session) restartComparison(ctx context.Context) error {
+	source, err := s.Source.GetSite(ctx, false)
+	if err != nil {
+		return wrapSiteError("source", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.comparisonCount++; s.progress.Phase != api.PhaseTakedowns {
+		s.progress.Phase, s.progress.ComparedID = api.PhaseCopy, ""
+	}
+	s.progress.BacklogCursor, s.progress.ComparedAt = "", source.Time
+	return nil
+}
+
+// compareNextVideos applies the next page of the present phase.
+func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error) {
+	s.mutex.Lock()
+	phase, after, comparisonCount, hasRoom := s.progress.Phase, s.progress.ComparedID, s.comparisonCount, s.hasRoom()
+	s.mutex.Unlock()
+	listed, selected, nextPhase := s.Source, laneBulk, api.MirrorPhase("")
+	switch phase {
+	case api.PhaseMergeTarget:
+		listed, nextPhase = s.Target, api.PhaseMergeSource
+	case api.PhaseMergeSource:
+		nextPhase = api.PhaseMerged
+	case api.PhaseTakedowns:
+		listed, selected, nextPhase, hasRoom = s.Target, laneNone, api.PhaseCopy, true
+	case api.PhaseCopy:
+	default:
+		return false, nil
+	}
+	if !hasRoom {
+		return false, nil
+	}
+	limit := min(maxListedIDs, pageSize*int(s.ShardCount))
+	ids, err := listIDs(ctx, listed, after, limit)
+	if err != nil {
+		return false, err
+	} else if _, err := s.applyVideos(ctx, ids, selected); err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.comparisonCount == comparisonCount && len(ids) == limit {
+		s.progress.ComparedID = ids[len(ids)-1]
+	} else if s.comparisonCount == comparisonCount {
+		s.progress.Phase, s.progress.ComparedID = nextPhase, ""
+	}
+	return true, nil
+}
+
+func listIDs(ctx context.Context, site Site, after string, limit int) (ids []string, _ error) {
+	for listed, err := range site.ListVideos(ctx, client.ListOptions{After: after, Limit: limit}) {
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, listed.ID)
+	}
+	return ids, nil
+}
+
+func (s *session) retryUnapplied(ctx context.Context) (hasMore bool, _ error) {
+	s.mutex.Lock()
+	ids := slices.Sorted(maps.Keys(s.unapplied))
+	s.mutex.Unlock()
+	_, err := s.applyVideos(ctx, ids, laneBulk)
+	return false, err
+}
+
+// selectOwnIDs returns each ID of this process once.
+func (s *session) selectOwnIDs(ids []string) (selected []string) {
+	isListed := map[string]bool{}
+	for _, id := range ids {
+		if !isListed[id] && discovery.IsInShard(id, s.ShardIndex, s.ShardCount) {
+			selected, isListed[id] = append(selected, id), true
+		}
+	}
+	return selected
+}
+
+// copyProgress returns the checkpoint of the present moment.
+func (s *session) copyProgress() *api.MirrorProgress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress, caughtUpAt := s.progress, s.progress.SourceTime
+	progress.Pending, progress.PendingBytes, progress.Failures = slices.Collect(maps.Keys(s.unapplied)), 0, map[string]string{}
+	for id, pending := range s.transfers {
+		if progress.Pending, progress.PendingBytes = append(progress.Pending, id), progress.PendingBytes+pending.result.MissingBytes; pending.reason != "" {
+			progress.Failures[id] = pending.reason
+		}
+		if pending.since.Before(caughtUpAt) {
+			caughtUpAt = pending.since
+		}
+	}
+	for id, last := range s.unapplied {
+		if last.reason != "" {
+			progress.Failures[id] = last.reason
+		}
+	}
+	slices.Sort(progress.Pending)
+	if progress.Pending = slices.Compact(progress.Pending); progress.Phase == "" && progress.BacklogCursor == "" && len(s.unapplied) == 0 && caughtUpAt.After(progress.CaughtUpAt) {
+		s.progress.CaughtUpAt, progress.CaughtUpAt = caughtUpAt, caughtUpAt
+	}
+	return &progress
+}
+
+// newCheckpointWriter returns the step that stores the progress on site.
+func (s *session) newCheckpointWriter(site Site) func(context.Context) (bool, error) {
+	var saved api.MirrorProgress
+	var savedAt time.Time
+	return func(ctx context.Context) (hasMore bool, _ error) {
+		progress := s.copyProgress()
+		compared := *progress
+		compared.TakedownsAt, compared.SourceTime, compared.CaughtUpAt = time.Time{}, time.Time{}, time.Time{}
+		if reflect.DeepEqual(compared, saved) && time.Since(savedAt) < idleCheckpointInterval {
+			return false, nil
+		} else if err := site.PutMirrorProgress(ctx, progress); err != nil {
+			return false, fmt.Errorf("store the checkpoint: %w", err)
+		}
+		saved, savedAt = compared, time.Now()
+		return false, nil
+	}
+}

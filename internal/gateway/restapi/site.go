@@ -1,0 +1,54 @@
+package restapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/site"
+	"github.com/sovira/vodstore/internal/gateway/tus"
+)
+
+// standbyPatterns are the writes below /v1/videos/ that a standby accepts, because its mirror does not copy their effects.
+var standbyPatterns = []string{
+	"PUT /v1/videos/{id}/premiere", "DELETE /v1/videos/{id}/premiere", "POST /v1/videos/{id}/verify",
+	"DELETE /v1/videos/{id}/versions", "DELETE /v1/videos/{id}/versions/{version}",
+}
+
+// unauditedPatterns are sent several times a second. The change log has their effects.
+var unauditedPatterns = []string{"PUT /v1/mirror/progress", "POST /v1/mirror/snapshots"}
+
+func (s *Server) newSiteServer() *site.Server {
+	metrics := prometheus.WrapRegistererWithPrefix("vodstore_gateway_", s.Node.Metrics)
+	return &site.Server{Monitor: site.NewMonitor(s.Catalog, s.Node.Credentials.ClusterID, metrics), Videos: s.Videos, Secrets: s.Secrets}
+}
+
+func (s *Server) addSiteRoutes(mux *http.ServeMux) {
+	for pattern, handler := range map[string]httpio.HandlerFunc{
+		"GET /v1/site": func(writer http.ResponseWriter, request *http.Request) error {
+			return s.Site.GetSite(writer, request, *cmp.Or(getBooleanParameter(request.URL.Query(), "with_mirrors"), new(false)))
+		},
+		"POST /v1/site/promote":      s.Site.Promote,
+		"POST /v1/site/demote":       s.Site.Demote,
+		"GET /v1/videos/{id}/mirror": withVideoID(s.Site.GetMirrorState),
+		"PUT /v1/mirror/progress":    s.Site.PutProgress,
+		"GET /v1/mirror/snapshots":   s.Site.GetSnapshots,
+		"POST /v1/mirror/snapshots":  s.limitBodyMemory(site.MaxSnapshotListBytes, s.Site.ApplySnapshots),
+		"GET /v1/mirror/videos/{id}": withVideoID(s.Site.GetStoredVersion),
+		"PUT /v1/mirror/videos/{id}": withVideoID(s.Site.PutStoredVersion),
+	} {
+		mux.Handle(pattern, s.Responder.Adapt(handler))
+	}
+}
+
+// checkSiteRole refuses a write of a video on a standby.
+func (s *Server) checkSiteRole(request *http.Request, pattern string) error {
+	if isOfVideo := strings.Contains(pattern, " /v1/videos/") || pattern == tus.BasePath; !isOfVideo || slices.Contains(standbyPatterns, pattern) {
+		return nil
+	}
+	return s.Site.CheckWritable(request.Context())
+}

@@ -1,0 +1,202 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	pollInterval = time.Second
+	pollTimeout  = time.Second
+	// firstPollTimeout bounds the wait of a request for a gateway that has just started.
+	firstPollTimeout = 3 * time.Second
+)
+
+// Monitor follows the role of the cluster, and the lease of a standby. It keeps the last state while the catalog is unavailable.
+type Monitor struct {
+	catalog   *catalog.Catalog
+	clusterID string
+	known     atomic.Pointer[knownState]
+	loaded    chan struct{} // closed after the first success
+
+	mutex sync.Mutex
+	// leaseContext ends with the lease, and is replaced when that is renewed.
+	leaseContext context.Context //nolint:containedctx // It is the lifetime of a lease, not of a call.
+	endLease     context.CancelFunc
+
+	// Only Run uses the other fields.
+	fencedRevision                     int64
+	isStandby, leaseEnd                prometheus.Gauge
+	caughtUpAt, pendingCount, failures *prometheus.GaugeVec
+}
+
+type knownState struct {
+	catalog.SiteState
+	leaseEnd time.Time
+}
+
+// NewMonitor returns a Monitor that knows nothing before Run.
+func NewMonitor(store *catalog.Catalog, clusterID string, metrics prometheus.Registerer) *Monitor {
+	factory, labels := promauto.With(metrics), []string{"target"}
+	monitor := &Monitor{
+		catalog: store, clusterID: clusterID, loaded: make(chan struct{}),
+		isStandby:    factory.NewGauge(prometheus.GaugeOpts{Name: "standby", Help: "1 if the cluster is a standby."}),
+		leaseEnd:     factory.NewGauge(prometheus.GaugeOpts{Name: "standby_lease_end_seconds", Help: "Unix time from which a standby refuses playback, or 0."}),
+		caughtUpAt:   factory.NewGaugeVec(prometheus.GaugeOpts{Name: "mirror_caught_up_seconds", Help: "Unix time before which a standby has every write, or 0."}, labels),
+		pendingCount: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "mirror_pending_videos", Help: "Videos that are being copied to a standby."}, labels),
+		failures:     factory.NewGaugeVec(prometheus.GaugeOpts{Name: "mirror_failed_videos", Help: "Videos whose last attempt to mirror them has failed."}, labels),
+	}
+	monitor.leaseContext, monitor.endLease = context.WithCancel(context.Background())
+	return monitor
+}
+
+// Run polls the catalog until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	wait.Repeat(ctx, pollInterval, func() {
+		if m.Refresh(ctx) != nil && m.known.Load() == nil { // One member's state is older, so its lease is no longer.
+			staleContext, _ := kv.WithStaleReads(ctx)
+			_ = m.Refresh(staleContext) // The next poll tries again.
+		}
+		known := m.known.Load()
+		m.updateLease(known)
+		if known != nil && known.Revision != m.fencedRevision {
+			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+			defer cancel()
+			if m.catalog.FenceShards(ctx) == nil {
+				m.fencedRevision = known.Revision
+			}
+		}
+	})
+}
+
+// Refresh reads the role and the lease.
+func (m *Monitor) Refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	state, err := m.catalog.GetSite(ctx)
+	if err != nil {
+		return err
+	}
+	list, err := listProgress(ctx, m.catalog)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.known.Load()
+	if previous != nil && previous.Revision > state.Revision {
+		return nil
+	}
+	known := &knownState{SiteState: state, leaseEnd: getLeaseEnd(list, m.clusterID, &state)}
+	if m.known.Store(known); previous == nil {
+		close(m.loaded)
+	}
+	m.updateMetrics(known, list)
+	return nil
+}
+
+func (m *Monitor) updateMetrics(known *knownState, list []api.MirrorProgress) {
+	m.isStandby.Set(0)
+	if m.leaseEnd.Set(0); known.IsStandby {
+		m.isStandby.Set(1)
+		m.leaseEnd.Set(float64(known.leaseEnd.Unix()))
+	}
+	mirrors := listIncoming(list, m.clusterID, &known.SiteState)
+	if !known.IsStandby {
+		mirrors = groupMirrors(list, func(progress *api.MirrorProgress) bool {
+			return progress.SourceID == m.clusterID && progress.Epoch >= known.Epoch
+		})
+	}
+	latest := map[string]mirror{}
+	getSourceTime := func(progress *api.MirrorProgress) time.Time { return progress.SourceTime }
+	for _, processes := range mirrors { // Those of an earlier shard count have stopped.
+		if other := latest[processes[0].TargetID]; other == nil || findLatestTime([]mirror{processes}, getSourceTime).After(findLatestTime([]mirror{other}, getSourceTime)) {
+			latest[processes[0].TargetID] = processes
+		}
+	}
+	for _, gauges := range []*prometheus.GaugeVec{m.caughtUpAt, m.pendingCount, m.failures} {
+		gauges.Reset()
+	}
+	for target, processes := range latest {
+		m.caughtUpAt.WithLabelValues(target).Set(float64(max(0, findLatestTime([]mirror{processes}, func(progress *api.MirrorProgress) time.Time { return progress.CaughtUpAt }).Unix())))
+		for _, progress := range processes {
+			m.pendingCount.WithLabelValues(target).Add(float64(len(progress.Pending)))
+			m.failures.WithLabelValues(target).Add(float64(len(progress.Failures)))
+		}
+	}
+}
+
+func (m *Monitor) isExpired(known *knownState) bool {
+	return known != nil && known.IsStandby && !m.catalog.Now().Before(known.leaseEnd)
+}
+
+// updateLease returns the context of the present lease.
+func (m *Monitor) updateLease(known *knownState) context.Context {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isExpired(known) {
+		m.endLease()
+	} else if m.leaseContext.Err() != nil {
+		m.leaseContext, m.endLease = context.WithCancel(context.Background())
+	}
+	return m.leaseContext
+}
+
+// CheckWritable spares a client the transfer of a write that the catalog would refuse.
+func (m *Monitor) CheckWritable(ctx context.Context) error {
+	if known := m.known.Load(); known != nil && known.IsStandby && m.Refresh(ctx) == nil && m.known.Load().IsStandby {
+		return catalog.ErrStandby
+	}
+	return nil
+}
+
+// AddLeaseGate refuses the requests of viewers, and ends their responses, while a standby's lease has ended.
+func (m *Monitor) AddLeaseGate(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		known, err := m.waitForState(request.Context())
+		if err == nil && !known.IsStandby {
+			next.ServeHTTP(writer, request)
+			return
+		} else if err == nil && m.isExpired(known) {
+			err = errors.New("this standby has had no news of takedowns for too long: restore its mirror, or run vodstore site promote")
+		}
+		if err != nil {
+			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			writer.Header().Set("Cache-Control", "no-store")
+			api.NewProblem(http.StatusServiceUnavailable, "%s", err).Write(writer)
+			return
+		}
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		defer context.AfterFunc(m.updateLease(known), cancel)()
+		next.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+func (m *Monitor) waitForState(ctx context.Context) (*knownState, error) {
+	if known := m.known.Load(); known != nil {
+		return known, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstPollTimeout)
+	defer cancel()
+	if m.Refresh(ctx) != nil {
+		select {
+		case <-m.loaded:
+		case <-ctx.Done():
+			return nil, errors.New("the gateway has not read the site's role yet")
+		}
+	}
+	return m.known.Load(), nil
+}

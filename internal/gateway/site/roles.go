@@ -1,0 +1,190 @@
+package site
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/secrets"
+	"github.com/sovira/vodstore/internal/gateway/service"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// DefaultLease leaves an operator time to promote a standby. Within minLease a mirror renews one several times.
+	DefaultLease, minLease, maxLease = time.Hour, 5 * time.Second, 10 * 365 * 24 * time.Hour
+	maxProgressBytes                 = 1 << 20
+	// A request for a video's MirrorState waits up to mirrorWaitTimeout.
+	mirrorWaitTimeout, mirrorPollInterval = 10 * time.Second, 100 * time.Millisecond
+)
+
+// Server has the handlers of /v1/site and /v1/mirror.
+type Server struct {
+	*Monitor
+	Videos  *service.Service
+	Secrets *secrets.Store
+}
+
+// GetSite implements GET /v1/site.
+func (s *Server) GetSite(writer http.ResponseWriter, request *http.Request, withMirrors bool) error {
+	state, err := s.catalog.GetSite(request.Context())
+	if err != nil {
+		return err
+	}
+	return s.writeSite(writer, request, state, withMirrors)
+}
+
+func (s *Server) writeSite(writer http.ResponseWriter, request *http.Request, state catalog.SiteState, withMirrors bool) error {
+	ticket, err := s.catalog.IssueMirrorTicket(request.Context(), state)
+	if err != nil {
+		return err
+	}
+	site := api.Site{
+		ClusterID: s.clusterID, Role: api.RolePrimary, Epoch: state.Epoch, Revision: state.Revision, PeerID: state.PeerID, Since: state.Since.UTC(),
+		NeedsMerge: state.NeedsMerge, Time: ticket.IssuedAt.UTC(), Ticket: []byte(schema.EncodeValue(ticket)),
+	}
+	for _, key := range s.Secrets.Load().SigningKeys {
+		site.SigningKeys = append(site.SigningKeys, hex.EncodeToString(hmac.New(sha256.New, []byte(key)).Sum(nil)[:4]))
+	}
+	if withMirrors {
+		if site.Mirrors, err = listProgress(request.Context(), s.catalog); err != nil {
+			return err
+		}
+	}
+	if state.IsStandby {
+		if site.Role, site.LeaseSeconds = api.RoleStandby, state.Lease.Seconds(); withMirrors {
+			site.ServesUntil = getLeaseEnd(site.Mirrors, s.clusterID, &state).UTC()
+		}
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, site)
+}
+
+// editSite applies edit to the state of expectedRevision. A repeated request succeeds if edit changes nothing.
+func (s *Server) editSite(writer http.ResponseWriter, request *http.Request, expectedRevision int64, edit func(*catalog.SiteState)) error {
+	state, err := s.catalog.EditSite(request.Context(), func(state *catalog.SiteState) error {
+		previous := *state
+		if edit(state); *state != previous && previous.Revision != expectedRevision {
+			return fmt.Errorf("%w: its revision is %d, expected %d", catalog.ErrSiteChanged, previous.Revision, expectedRevision)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	_ = s.Refresh(request.Context()) // The next poll repeats it.
+	return s.writeSite(writer, request, state, true)
+}
+
+// Promote implements POST /v1/site/promote.
+func (s *Server) Promote(writer http.ResponseWriter, request *http.Request) error {
+	var body struct {
+		Revision int64 `json:"revision"`
+	}
+	if err := httpio.ReadJSON(writer, request, &body); err != nil {
+		return err
+	}
+	list, err := listProgress(request.Context(), s.catalog)
+	if err != nil {
+		return err
+	}
+	return s.editSite(writer, request, body.Revision, func(state *catalog.SiteState) {
+		if state.IsStandby {
+			mirroredUntil := findLatestTime(listIncoming(list, s.clusterID, state), func(progress *api.MirrorProgress) time.Time { return progress.SourceTime })
+			state.Site = state.Promote(s.catalog.Now(), mirroredUntil)
+		}
+	})
+}
+
+// Demote implements POST /v1/site/demote.
+func (s *Server) Demote(writer http.ResponseWriter, request *http.Request) error {
+	var update api.StandbyUpdate
+	if err := httpio.ReadJSON(writer, request, &update); err != nil {
+		return err
+	} else if seconds := update.LeaseSeconds; seconds != 0 && (seconds < minLease.Seconds() || seconds > maxLease.Seconds()) {
+		return api.NewProblem(http.StatusBadRequest, "lease_seconds is %g, expected %.0f to %.0f", seconds, minLease.Seconds(), maxLease.Seconds())
+	} else if update.PrimaryID == s.clusterID || len(update.PrimaryID) > 128 {
+		return api.NewProblem(http.StatusBadRequest, "primary_id is %.140q, expected the ID of another cluster", update.PrimaryID)
+	}
+	return s.editSite(writer, request, update.Revision, func(state *catalog.SiteState) {
+		if !state.IsStandby {
+			now := s.catalog.Now()
+			state.Site = state.Demote(slices.MinFunc([]time.Time{now, cmp.Or(update.CurrentAt, now)}, time.Time.Compare))
+		}
+		state.PeerID, state.Epoch, state.NeedsMerge = cmp.Or(update.PrimaryID, state.PeerID), max(state.Epoch, update.Epoch), state.NeedsMerge && !update.IsMerged
+		state.Lease = cmp.Or(time.Duration(update.LeaseSeconds*float64(time.Second)), state.Lease, DefaultLease)
+	})
+}
+
+// PutProgress implements PUT /v1/mirror/progress.
+func (s *Server) PutProgress(writer http.ResponseWriter, request *http.Request) error {
+	var progress api.MirrorProgress
+	if err := httpio.ReadLimitedJSON(writer, request, maxProgressBytes, &progress); err != nil {
+		return err
+	} else if progress.ShardIndex >= progress.ShardCount || progress.SourceID != s.clusterID && progress.TargetID != s.clusterID || len(progress.TargetID) > 128 {
+		return api.NewProblem(http.StatusBadRequest, "the checkpoint is that of shard %d of %d from cluster %.40q to %.40q, expected a valid shard and cluster %q at one end",
+			progress.ShardIndex, progress.ShardCount, progress.SourceID, progress.TargetID, s.clusterID)
+	}
+	encoded, err := json.Marshal(progress)
+	if err == nil {
+		err = s.catalog.PutMirrorProgress(request.Context(), formatProgressName(&progress), string(encoded))
+	}
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// GetMirrorState implements GET /v1/videos/{id}/mirror.
+func (s *Server) GetMirrorState(writer http.ResponseWriter, request *http.Request, id string) error {
+	ctx, state := request.Context(), api.MirrorState{}
+	end, err := s.catalog.ListChanges(ctx, changelog.CursorNow, changelog.Filter{}, 1)
+	if state.Cursor = request.URL.Query().Get("cursor"); err != nil {
+		return err
+	} else if !changelog.HasPassed(end.Cursor, state.Cursor, s.catalog.ShardCount()) { // It is absent or from before a rebuild.
+		state.Cursor = end.Cursor
+	}
+	stored, err := s.catalog.GetVideoState(ctx, id)
+	if err != nil {
+		return err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, mirrorWaitTimeout)
+	defer cancel()
+	for isWaiting := true; isWaiting; isWaiting = !state.IsMirrored && wait.Sleep(waitContext, mirrorPollInterval) {
+		list, err := listProgress(ctx, s.catalog)
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(list, s.isOutgoing) {
+			return api.NewProblem(http.StatusConflict, "no mirror of this cluster has reported its progress: start vodstore mirror --follow")
+		}
+		state.IsMirrored = slices.ContainsFunc(groupMirrors(list, func(progress *api.MirrorProgress) bool { return s.isOutgoing(*progress) }), func(processes mirror) bool {
+			return processes.hasMirrored(id, getWriteTime(stored), state.Cursor, s.catalog.ShardCount())
+		})
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, state)
+}
+
+func (s *Server) isOutgoing(progress api.MirrorProgress) bool {
+	return progress.SourceID == s.clusterID
+}
+
+// getWriteTime returns that of the last write of a video, apart from its files.
+func getWriteTime(state *catalog.VideoState) time.Time {
+	record := &video.Record{Generation: state.GetLastOrder()}
+	if current := state.GetCurrent(); current != nil {
+		record = &current.Record
+	}
+	return schema.DecodeTime(record.GetCommitOrder())
+}

@@ -1,0 +1,235 @@
+package site
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+)
+
+const (
+	// MaxSnapshotListBytes allows for the largest deny list and patterns of one video.
+	MaxSnapshotListBytes = 16 << 20
+	maxHeaderBytes       = 256 << 20
+	// The objects of a smaller version need no spool file.
+	maxUnspooledBytes = 256 << 10
+	checksumBytes     = 8
+)
+
+var errNotCommitted = errors.New("the copy is not needed")
+
+// storedHeader precedes the objects of a version, after its length in 4 bytes.
+type storedHeader struct {
+	Record   video.Record `cbor:"1,keyasint"`
+	Manifest []byte       `cbor:"2,keyasint"`
+}
+
+// encodeChecked appends a checksum, because the value passes through a client and two connections.
+func encodeChecked(value any) []byte {
+	encoded := []byte(schema.EncodeValue(value))
+	return binary.BigEndian.AppendUint64(encoded, xxh3.Hash(encoded))
+}
+
+func decodeChecked(encoded []byte, name string, value any) error {
+	end := len(encoded) - checksumBytes
+	if end < 0 || binary.BigEndian.Uint64(encoded[end:]) != xxh3.Hash(encoded[:end]) {
+		return api.NewProblem(http.StatusBadRequest, "the %s does not have its checksum", name)
+	}
+	return decodeValue(encoded[:end], name, value)
+}
+
+func decodeValue(encoded []byte, name string, value any) error {
+	if err := schema.DecodeValue(&mvccpb.KeyValue{Key: []byte(name), Value: encoded}, value); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "the %s is invalid: %s", name, err)
+	}
+	return nil
+}
+
+// GetSnapshots implements GET /v1/mirror/snapshots. A video that cannot be read fails by itself.
+func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request) error {
+	ctx, ids := request.Context(), request.URL.Query()["id"]
+	if len(ids) > api.MaxSnapshotCount {
+		return api.NewProblem(http.StatusBadRequest, "the query has %d IDs, expected at most %d", len(ids), api.MaxSnapshotCount)
+	}
+	list := api.SnapshotList{Snapshots: make([]api.Snapshot, len(ids))}
+	for index, id := range ids {
+		if list.Snapshots[index].ID = id; video.ValidateID(id) != nil {
+			return api.NewProblem(http.StatusBadRequest, "%s", video.ValidateID(id))
+		}
+	}
+	batch, _ := s.catalog.GetSnapshots(ctx, ids) // The videos that it lacks are read again.
+	var lookups sync.WaitGroup
+	for index, id := range ids {
+		if position := slices.IndexFunc(batch, func(snapshot *catalog.Snapshot) bool { return snapshot.ID == id }); position >= 0 {
+			list.Snapshots[index].State = encodeChecked(batch[position])
+			continue
+		}
+		lookups.Go(func() {
+			if single, err := s.catalog.GetSnapshots(ctx, []string{id}); err != nil {
+				list.Snapshots[index].Error = err.Error()
+			} else {
+				list.Snapshots[index].State = encodeChecked(single[0])
+			}
+		})
+	}
+	lookups.Wait()
+	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+// ApplySnapshots implements POST /v1/mirror/snapshots.
+func (s *Server) ApplySnapshots(writer http.ResponseWriter, request *http.Request) error {
+	var list api.SnapshotList
+	if err := httpio.ReadLimitedJSON(writer, request, MaxSnapshotListBytes, &list); err != nil {
+		return err
+	} else if len(list.Snapshots) > api.MaxSnapshotCount {
+		return api.NewProblem(http.StatusBadRequest, "the list has %d snapshots, expected at most %d", len(list.Snapshots), api.MaxSnapshotCount)
+	}
+	results := make([]api.SnapshotResult, len(list.Snapshots))
+	var writes sync.WaitGroup
+	for index := range results {
+		writes.Go(func() {
+			var err error
+			if results[index], _, err = s.applySnapshot(request.Context(), &list, index, nil); err != nil {
+				results[index].Error = err.Error()
+			}
+		})
+	}
+	writes.Wait()
+	return httpio.WriteJSON(writer, http.StatusOK, api.SnapshotResultList{Results: results})
+}
+
+// applySnapshot also reports whether it has committed sibling, which may be nil.
+func (s *Server) applySnapshot(ctx context.Context, list *api.SnapshotList, index int, sibling *video.Record) (result api.SnapshotResult, isCommitted bool, _ error) {
+	snapshot := &list.Snapshots[index]
+	result.ID = snapshot.ID
+	request := catalog.MirrorRequest{Source: &catalog.Snapshot{}, IsMerge: list.IsMerge, Copy: sibling, RetainFor: s.Videos.Uploader.RetainReplacedFor}
+	if err := cmp.Or(decodeValue(list.Ticket, "ticket", &request.Ticket), decodeChecked(snapshot.State, "snapshot", request.Source)); err != nil {
+		return result, false, err
+	} else if request.Source.ID != snapshot.ID || sibling != nil && sibling.ID != snapshot.ID {
+		return result, false, api.NewProblem(http.StatusBadRequest, "the snapshot is of video %.140q, expected %.140q", request.Source.ID, snapshot.ID)
+	}
+	applied, err := s.catalog.ApplySnapshot(ctx, request)
+	if result.IsChanged, result.IsSuperseded, result.Conflicts = applied.IsChanged, applied.IsSuperseded, applied.Conflicts; applied.Missing != nil {
+		result.MissingVersion, result.MissingBytes = applied.Missing.Version.String(), applied.Missing.FragmentBytes*video.DataFragments
+	}
+	return result, applied.IsCopyCommitted, err
+}
+
+// GetStoredVersion implements GET /v1/mirror/videos/{id}. It reads in the class of downloads.
+func (s *Server) GetStoredVersion(writer http.ResponseWriter, request *http.Request, id string) error {
+	ctx := request.Context()
+	name, err := video.ParseVersion(request.URL.Query().Get("version"))
+	if err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	placement, err := s.catalog.GetVersion(ctx, video.Reference{ID: id, Version: name})
+	if err != nil {
+		return err
+	}
+	version, err := s.Videos.Versions.OpenForDownload(ctx, placement)
+	if err != nil {
+		return err
+	}
+	record, stored := placement.Record, ingest.StoredVersion{Manifest: version.Layout.Manifest}
+	record.Homes = [video.TotalFragments]video.Copy{}
+	header := encodeChecked(storedHeader{record, manifest.Encode(stored.Manifest)})
+	header = append(binary.BigEndian.AppendUint32(nil, uint32(len(header))), header...)
+	objectBytes, _ := stored.CountBytes()
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.FormatInt(int64(len(header))+objectBytes, 10))
+	source, output := version.NewDownloadSource(), response.TimeoutWriter{Response: writer}
+	source.Manifest = &manifest.Manifest{Objects: stored.Manifest.Objects} // Its source is their concatenation.
+	if _, err = output.Write(header); err == nil {
+		err = s.Videos.Downloads.Copy(ctx, output, source, 0, objectBytes)
+	}
+	if err != nil {
+		s.Videos.Logger.Warn("a mirror's read has ended early", "video_id", id, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+// PutStoredVersion implements PUT /v1/mirror/videos/{id}. The snapshot follows the objects, so that it is recent however long they take.
+func (s *Server) PutStoredVersion(writer http.ResponseWriter, request *http.Request, id string) error {
+	release, err := s.Videos.AcquireUploadSlot()
+	if err != nil {
+		return err
+	}
+	defer release()
+	body := httpio.IdleTimeoutReader{Writer: writer, Body: request.Body}
+	version, err := readStoredVersion(body, id)
+	if err != nil {
+		return err
+	}
+	if objectBytes, _ := version.CountBytes(); objectBytes > maxUnspooledBytes {
+		if err = s.Videos.SpoolDir.CheckSpace(objectBytes); err == nil {
+			version.Spool, err = s.Videos.SpoolDir.CreateFile()
+		}
+		if err != nil {
+			return s.Videos.ReportSpoolFailure(err)
+		}
+		defer func() { go version.Spool.Close() }()
+	}
+	var result api.SnapshotResult
+	err = s.Videos.Uploader.StoreSibling(request.Context(), version, func(ctx context.Context, sibling *video.Record) error {
+		var list api.SnapshotList
+		err := json.NewDecoder(io.LimitReader(body, MaxSnapshotListBytes)).Decode(&list)
+		if httpio.ClearReadDeadline(writer); err != nil || len(list.Snapshots) != 1 {
+			return api.NewProblem(http.StatusBadRequest, "the objects are followed by %d snapshots, expected one (%v)", len(list.Snapshots), err)
+		}
+		var isCommitted bool
+		if result, isCommitted, err = s.applySnapshot(ctx, &list, 0, sibling); err == nil && !isCommitted {
+			return errNotCommitted
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, errNotCommitted) {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, result)
+}
+
+func readStoredVersion(body io.Reader, id string) (*ingest.StoredVersion, error) {
+	var length uint32
+	var encoded bytes.Buffer
+	err := binary.Read(body, binary.BigEndian, &length)
+	if err == nil && length > maxHeaderBytes {
+		err = fmt.Errorf("its length is %d, expected at most %d", length, maxHeaderBytes)
+	} else if err == nil {
+		_, err = io.CopyN(&encoded, body, int64(length))
+	}
+	if err != nil {
+		return nil, httpio.DescribeBodyError("the header of the version is invalid", err)
+	}
+	var header storedHeader
+	if err := decodeChecked(encoded.Bytes(), "header of the version", &header); err != nil {
+		return nil, err
+	} else if header.Record.ID != id {
+		return nil, api.NewProblem(http.StatusBadRequest, "the version is of video %.140q, expected %q", header.Record.ID, id)
+	}
+	decoded, err := manifest.Decode(header.Manifest)
+	if err != nil {
+		return nil, api.NewProblem(http.StatusBadRequest, "the manifest is invalid: %s", err)
+	}
+	return &ingest.StoredVersion{Record: header.Record, Manifest: decoded, Objects: body}, nil
+}

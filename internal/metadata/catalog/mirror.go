@@ -1,0 +1,336 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// MirrorTicketLifetime is well within the intentRetention of a mirrorGuard, so no snapshot outlasts the guard of a later one.
+const MirrorTicketLifetime = intentRetention / 2
+
+var (
+	// ErrTicketExpired refuses a snapshot that may be older than one which the catalog has forgotten.
+	ErrTicketExpired = fmt.Errorf("%w: the mirror's ticket has expired", kv.ErrUnavailable)
+	errSuperseded    = errors.New("a later snapshot has been applied")
+)
+
+// MirrorTicket is issued by the receiver of a snapshot before that is read.
+type MirrorTicket struct {
+	_            struct{} `cbor:",toarray"`
+	SiteRevision int64
+	// Incarnation is that of the receiver, whose recovery drops the guards.
+	Incarnation uint64
+	IssuedAt    time.Time
+}
+
+// Snapshot is a videostate.Snapshot that includes all writes of its shard up to Revision of Incarnation.
+type Snapshot struct {
+	videostate.Snapshot
+	Incarnation uint64 `cbor:"20,keyasint,omitempty"`
+	Revision    int64  `cbor:"21,keyasint"`
+}
+
+// mirrorGuard has the position of the last snapshot of an ID. It decodes as a finished UploadIntent, so every release expires it.
+type mirrorGuard struct {
+	State    UploadState
+	Deadline time.Time
+	Position [3]uint64
+}
+
+// MirrorRequest is one snapshot for ApplySnapshot.
+type MirrorRequest struct {
+	Source *Snapshot
+	Ticket MirrorTicket
+	// IsMerge means that the source is the former primary of this one.
+	IsMerge bool
+	// Copy, unless nil, is a pending upload of a sibling.
+	Copy      *video.Record
+	RetainFor time.Duration
+}
+
+// MirrorResult is that of ApplySnapshot.
+type MirrorResult struct {
+	// Missing is the source's record whose bytes are needed, or nil.
+	Missing   *video.Record
+	Conflicts []string
+	// IsSuperseded means that the request should be repeated with a new snapshot.
+	IsChanged, IsSuperseded bool
+	// IsCopyCommitted may be false after an error.
+	IsCopyCommitted bool
+}
+
+// IssueMirrorTicket returns a ticket for state, which GetSite has returned.
+func (c *Catalog) IssueMirrorTicket(ctx context.Context, state SiteState) (MirrorTicket, error) {
+	issuedAt := c.Now()
+	fence, err := c.GetFence(ctx)
+	return MirrorTicket{SiteRevision: state.Revision, Incarnation: fence.Incarnation, IssuedAt: issuedAt}, err
+}
+
+// GetSnapshots returns one for each of ids, in any order.
+func (c *Catalog) GetSnapshots(ctx context.Context, ids []string) (snapshots []*Snapshot, err error) {
+	byShard := make([][]*Snapshot, len(c.shards))
+	err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		inShard := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return c.getShard(id) != shard })
+		if len(inShard) == 0 {
+			return nil
+		}
+		results, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(schema.FenceKey))
+		if err != nil {
+			return err
+		}
+		var fence cluster.Fence
+		if _, err := schema.DecodeOptionalValue(results[0], &fence); err != nil {
+			return err
+		}
+		states, err := shard.readVideoStates(ctx, inShard)
+		for _, state := range states {
+			byShard[shard.Index] = append(byShard[shard.Index], &Snapshot{*state.newSnapshot(), fence.Incarnation, revision})
+		}
+		return err
+	})
+	return slices.Concat(byShard...), err
+}
+
+func (s *VideoState) newSnapshot() *videostate.Snapshot {
+	snapshot := &videostate.Snapshot{ID: s.ID, DeletionOrder: s.GetLastOrder(), DenyList: *cmp.Or(s.DenyList, &video.DenyList{})}
+	snapshot.Removed = slices.SortedFunc(maps.Keys(s.RemovalOrders), func(a, b video.Version) int { return bytes.Compare(a[:], b[:]) })
+	state := videostate.State{Deletions: s.Deletions}
+	if current := s.GetCurrent(); current != nil {
+		record := current.Record
+		if record.Homes, record.ReplicaSection = [video.TotalFragments]video.Copy{}, ""; record.FirstCreatedAt.IsZero() && s.ErasureOrder > 0 && !record.LinkGaps.Contains(s.ErasureOrder) {
+			record.LinkGaps.Add(video.OrderRange{Last: s.ErasureOrder})
+		}
+		snapshot.Current, state.Current = &record, &record
+	}
+	var deletedAt time.Time
+	for index, version := range s.Versions {
+		if (index > 0 || state.Current == nil) && state.IsErased(&version.Record) {
+			snapshot.Removed = append(snapshot.Removed, version.Version)
+			continue
+		} else if version.Deletion.DeletedAt.After(deletedAt) {
+			deletedAt, snapshot.Deleter, snapshot.DeletedAvailability = version.Deletion.DeletedAt, version.Deletion.Actor, version.Availability
+		}
+		snapshot.Versions = append(snapshot.Versions, videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder})
+	}
+	return snapshot
+}
+
+// ApplySnapshot makes an ID equal to that of another site, as far as it has the bytes. It is idempotent, and ignores a
+// snapshot that is older than an applied one. Unless it has committed request.Copy, the caller must abort that upload.
+func (c *Catalog) ApplySnapshot(ctx context.Context, request MirrorRequest) (result MirrorResult, err error) {
+	id := request.Source.ID
+	if err = video.ValidateID(id); err == nil && request.Copy != nil {
+		err = validateNewRecord(request.Copy)
+	}
+	if err != nil {
+		return result, err
+	}
+	m := &mirroring{Catalog: c, MirrorRequest: request, shard: c.getShard(id), id: id}
+	if err = c.runConfirmed(ctx, id, m.applySteps); errors.Is(err, errSuperseded) {
+		return MirrorResult{IsSuperseded: true}, nil
+	}
+	return m.result, err
+}
+
+// mirroring is one call of ApplySnapshot.
+type mirroring struct {
+	*Catalog
+	MirrorRequest
+	shard  *shard
+	id     string
+	result MirrorResult
+	// The last step sets these.
+	state  *storedState
+	target *videostate.Snapshot
+}
+
+// applySteps changes the files' rules before the current version, and again after it, because only a video has them.
+func (m *mirroring) applySteps(ctx context.Context) error {
+	getHistory(ctx).requiresRange = true
+	needsFileStep := m.Source.HasFileRules() || m.Source.DenyList.Sequence > 0 || slices.ContainsFunc(m.Source.Versions, func(version videostate.SnapshotVersion) bool { return version.PatternOrder > 0 })
+	if needsFileStep {
+		if err := m.shard.update(ctx, m.prepareFileStep); err != nil {
+			return err
+		}
+	}
+	for isConverged := false; !isConverged; {
+		if err := m.shard.update(ctx, func(ctx context.Context) (next *change, err error) {
+			next, isConverged, err = m.prepareVersionStep(ctx)
+			return next, err
+		}); err != nil {
+			return err
+		}
+	}
+	if needsFileStep || len(m.state.Retained) > 0 || !m.result.IsChanged && m.state.Current != nil {
+		if err := m.shard.update(ctx, m.prepareFileStep); err != nil {
+			return err
+		}
+	}
+	m.result.IsCopyCommitted = m.Copy != nil && (m.state.FindRetained(m.Copy.Version) != nil || m.state.Current != nil && m.state.Current.Version == m.Copy.Version)
+	purged, err := m.purgeBatches(ctx, m.id, nil, divideIntoPurgeBatches(m.state.ListPurged(m.target)), removal{videostate.OperationPurge, m.needsNotices()})
+	m.result.IsChanged, m.result.Missing = m.result.IsChanged || len(purged) > 0, m.state.FindMissing(m.target)
+	return err
+}
+
+// resolveTarget returns what the ID is to become. The caller's conditions must be from earlier reads.
+func (m *mirroring) resolveTarget(ctx context.Context, site video.Site) (*videostate.Snapshot, error) {
+	if !m.IsMerge {
+		return &m.Source.Snapshot, nil
+	}
+	local, err := m.GetVideoState(ctx, m.id)
+	if err != nil {
+		return nil, err
+	}
+	merged, conflicts := videostate.Merge(local.newSnapshot(), &m.Source.Snapshot, site)
+	for _, conflict := range conflicts {
+		if !slices.Contains(m.result.Conflicts, conflict) {
+			m.result.Conflicts = append(m.result.Conflicts, conflict)
+		}
+	}
+	return merged, nil
+}
+
+// prepareGuard returns the change that lets no older snapshot follow. It has no operation if that is stored.
+func (m *mirroring) prepareGuard(ctx context.Context) (guard *change, site video.Site, err error) {
+	if m.Now().Sub(m.Ticket.IssuedAt) > MirrorTicketLifetime || m.Ticket.Incarnation != getHistory(ctx).incarnation {
+		return nil, site, ErrTicketExpired
+	}
+	hasRole, err := m.shard.requireSite(ctx, func(state SiteState) error {
+		if site = state.Site; state.Revision != m.Ticket.SiteRevision || state.IsStandby == m.IsMerge || state.NeedsMerge || state.PeerID == "" {
+			return ErrSiteChanged
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, site, err
+	}
+	key, stored := schema.FormatVersionKey(schema.UploadPrefix, video.Reference{ID: m.id}), mirrorGuard{}
+	revision, err := m.shard.ReadValue(ctx, key, &stored)
+	guard = &change{conditions: []clientv3.Cmp{hasRole, kv.HasRevision(key, revision)}, isMirrored: true}
+	position := [3]uint64{uint64(m.Ticket.SiteRevision), m.Source.Incarnation, uint64(m.Source.Revision)}
+	if order := slices.Compare(position[:], stored.Position[:]); order < 0 {
+		err = cmp.Or(err, errSuperseded)
+	} else if order > 0 {
+		guard.operations = []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(mirrorGuard{UploadAborted, m.Now().Add(intentRetention), position}))}
+	}
+	return guard, site, err
+}
+
+// addGuard returns nil if neither next, which may be nil, nor guard has an effect.
+func (m *mirroring) addGuard(next, guard *change) *change {
+	if next == nil && len(guard.operations) == 0 {
+		return nil
+	} else if next == nil {
+		return guard
+	}
+	next.conditions, next.operations = append(next.conditions, guard.conditions...), append(next.operations, guard.operations...)
+	next.isMirrored, m.result.IsChanged = true, true
+	return next
+}
+
+// prepareVersionStep also reports whether no further step follows.
+func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLast bool, err error) {
+	guard, site, err := m.prepareGuard(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	state, err := m.shard.readAllVersions(ctx, m.id)
+	if err != nil {
+		return nil, false, err
+	} else if m.target, err = m.resolveTarget(ctx, site); err != nil {
+		return nil, false, err
+	}
+	command := m.newCommand(ctx, videostate.Mirror{Source: m.target, Copy: m.Copy, RetainFor: m.RetainFor}, video.Precondition{})
+	applied, err := state.prepareCommand(command)
+	if m.state = state; err != nil || applied.change == nil {
+		return m.addGuard(nil, guard), true, err
+	}
+	switch next = applied.change; {
+	case m.Copy != nil && state.records[m.Copy.Version] == nil && applied.FindSibling(m.Copy.Version) != nil && state.FindSibling(m.Copy.Version) == nil:
+		err = m.addCopy(ctx, next, state)
+	case applied.Current != nil:
+		patterns, listErr := m.ListPatternMarkers(ctx, applied.Current.Reference())
+		next.markers.Markers, err = append(patterns, next.markers.Markers...), cmp.Or(listErr, m.shard.addMarkerRepair(ctx, next, applied.Current.Reference()))
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	// A first copy, which is the most frequent step, then needs no further read.
+	if isLast = !m.IsMerge && len(state.records) == 0; isLast {
+		m.state = &storedState{State: applied.State}
+	}
+	return m.addGuard(next, guard), isLast, nil
+}
+
+// addCopy extends next by the commit of the upload. A first version gets public files only together with the deny list.
+func (m *mirroring) addCopy(ctx context.Context, next *change, state *storedState) error {
+	reference := m.Copy.Reference()
+	if version := m.target.FindVersion(reference.Version); version != nil && len(version.Patterns) > 0 && (state.Current != nil || len(m.target.DenyList.Entries) == 0) {
+		next.operations = append(next.operations, putInitialPatterns(m.Copy, version.Patterns)...)
+		next.markers.Markers = append(next.markers.Markers, newPatternMarkers(reference, version.Patterns, patternOrder{Order: 1})...)
+	} else {
+		next.markers.OmitsWitnesses = state.Current == nil
+	}
+	_, err := m.prepareIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+		if err := intent.checkPending(); err != nil {
+			return nil, err
+		}
+		next.operations = append(next.operations, intent.finish(reference, UploadCommitted, m.Copy.Homes[:], m.Now()).operations...)
+		return next, nil
+	})
+	return err
+}
+
+// prepareFileStep copies the deny list and the patterns of all versions in one transaction.
+func (m *mirroring) prepareFileStep(ctx context.Context) (*change, error) {
+	files, conditions, err := m.readFileEdit(ctx, m.id, video.Precondition{})
+	if errors.Is(err, kv.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	guard, site, err := m.prepareGuard(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target, err := m.resolveTarget(ctx, site)
+	if err != nil || target.Current == nil && target.DeletionOrder == 0 {
+		return nil, err
+	}
+	isEqual := slices.EqualFunc(files.DenyList.Entries, target.DenyList.Entries, func(a, b video.DenyEntry) bool {
+		return a.Pattern == b.Pattern && slices.Equal(a.Exceptions, b.Exceptions)
+	})
+	files.DenyList.Entries, files.DenyList.IsIncomplete = target.DenyList.Entries, target.DenyList.IsIncomplete || target.DenyList.Sequence == 0 && files.DenyList.IsIncomplete
+	removesHides := !isEqual && len(files.Versions[0].GetDenyList().Entries) > 0
+	for index := range files.Versions {
+		version, patterns := &files.Versions[index], files.Versions[index].Patterns
+		if mirrored := target.FindVersion(version.Record.Version); mirrored != nil {
+			patterns = mirrored.Patterns
+		} else if removesHides { // The source could not copy the entries that it has removed into these patterns.
+			patterns = nil
+		}
+		isEqual, version.Patterns = isEqual && slices.Equal(patterns, version.Patterns), patterns
+	}
+	if isEqual {
+		return nil, nil
+	}
+	next, _, err := m.prepareFileChange(ctx, m.id, files, conditions)
+	if err != nil {
+		return nil, err
+	}
+	return m.addGuard(next, guard), nil
+}

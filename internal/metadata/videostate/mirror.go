@@ -1,0 +1,143 @@
+package videostate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+)
+
+// Snapshot is what one site tells another about an ID (journal/second-site.md). Its versions have the sender's names.
+type Snapshot struct {
+	ID string `cbor:"1,keyasint"`
+	// Current is nil if the video does not exist. Its homes are meaningless.
+	Current *video.Record `cbor:"2,keyasint,omitempty"`
+	// DeletionOrder is that of the last recorded delete, or 0, and Deleter its origin if that is known.
+	DeletionOrder uint64      `cbor:"3,keyasint,omitempty"`
+	Deleter       video.Actor `cbor:"4,keyasint,omitzero"`
+	// DeletedAvailability is that of the video which that delete has moved to the trash.
+	DeletedAvailability video.Availability `cbor:"8,keyasint,omitzero"`
+	// Versions has the current and the retained ones, and Removed those with a recorded removal.
+	Versions []SnapshotVersion `cbor:"5,keyasint,omitempty"`
+	Removed  []video.Version   `cbor:"6,keyasint,omitempty"`
+	DenyList video.DenyList    `cbor:"7,keyasint,omitzero"`
+	// Conflicting is set by Merge: a version that the receiver is to retain without making it current.
+	Conflicting *video.Record `cbor:"-"`
+}
+
+// SnapshotVersion has the patterns of a version's public files.
+type SnapshotVersion struct {
+	Version      video.Version `cbor:"1,keyasint"`
+	Patterns     []string      `cbor:"2,keyasint,omitempty"`
+	PatternOrder int64         `cbor:"3,keyasint,omitempty"`
+}
+
+// FindVersion returns the sibling of version, or nil.
+func (s *Snapshot) FindVersion(version video.Version) *SnapshotVersion {
+	if index := slices.IndexFunc(s.Versions, func(stored SnapshotVersion) bool { return stored.Version.IsSibling(version) }); index >= 0 {
+		return &s.Versions[index]
+	}
+	return nil
+}
+
+// HasRemoved reports whether the sender has destroyed its sibling of version.
+func (s *Snapshot) HasRemoved(version video.Version) bool {
+	return s.FindVersion(version) == nil && slices.ContainsFunc(s.Removed, version.IsSibling)
+}
+
+// HasFileRules reports whether any file is public or hidden.
+func (s *Snapshot) HasFileRules() bool {
+	return len(s.DenyList.Entries) > 0 || slices.ContainsFunc(s.Versions, func(version SnapshotVersion) bool { return len(version.Patterns) > 0 })
+}
+
+// FindMissing returns the record of source whose bytes the state lacks, or nil.
+func (s *State) FindMissing(source *Snapshot) *video.Record {
+	for _, record := range []*video.Record{source.Current, source.Conflicting} {
+		if record != nil && s.FindSibling(record.Version) == nil {
+			return record
+		}
+	}
+	return nil
+}
+
+// Mirror makes one step toward the state of another site, takedowns first. It changes nothing once only bytes are
+// missing. Its commit orders follow those of Source instead of the time, so they stay below those of any later local write.
+type Mirror struct {
+	Source *Snapshot
+	// Copy, unless nil, is a sibling whose files are durable.
+	Copy *video.Record
+	// RetainFor applies to replaced and to deleted versions: a mirror destroys no video.
+	RetainFor time.Duration
+}
+
+func (a Mirror) apply(t *transition) error {
+	source := a.Source.Current
+	switch {
+	case t.Current != nil && a.isDeleted(t.Current):
+		deleted := *t.Current
+		deleted.Availability = deleted.Availability.Intersect(a.Source.DeletedAvailability) // An undelete after a promotion must not publish it.
+		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemoved(deleted.Version) && len(a.Source.Versions) > 0
+		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
+		return Delete{TrashRetention: a.RetainFor, Order: max(1, a.Source.DeletionOrder)}.apply(t)
+	case source == nil:
+	case a.isCopyOf(t, source):
+		a.setCurrent(t, OperationUpload, *a.Copy, source)
+	case t.FindSibling(source.Version) != nil:
+		a.restoreSibling(t, t.FindSibling(source.Version), source)
+	case t.Current != nil: // The outdated version gets no permission that was meant for its successor.
+		restricted := *t.Current
+		restricted.Availability = restricted.Availability.Intersect(source.Availability)
+		if restricted.Availability.IsWithdrawn = restricted.Availability.IsWithdrawn || a.Source.HasRemoved(restricted.Version); restricted.Lifecycle != t.Current.Lifecycle {
+			restricted.OrderAfter(t.Current, time.Unix(0, 0))
+			t.setCurrent(OperationAvailability, &restricted, 0)
+		}
+	}
+	if conflicting := a.Source.Conflicting; len(t.Changes) == 0 && conflicting != nil && t.Current != nil && a.isCopyOf(t, conflicting) {
+		adopted := *a.Copy
+		adopted.CreatedAt, adopted.FirstCreatedAt, adopted.SourceName = conflicting.CreatedAt, t.Current.FirstCreatedAt, conflicting.SourceName
+		return Adopt{Record: adopted, RetainFor: a.RetainFor}.apply(t)
+	}
+	return nil
+}
+
+// isDeleted reports whether the source has recorded the delete of current's video, or has another video with the ID.
+func (a Mirror) isDeleted(current *video.Record) bool {
+	if a.Source.Current == nil {
+		return schema.EncodeTime(current.CreatedAt) <= a.Source.DeletionOrder
+	}
+	return !a.Source.Current.FirstCreatedAt.Equal(current.FirstCreatedAt) && !a.Source.Current.Version.IsSibling(current.Version)
+}
+
+func (a Mirror) isCopyOf(t *transition, source *video.Record) bool {
+	return a.Copy != nil && a.Copy.Version.IsSibling(source.Version) && t.FindSibling(source.Version) == nil
+}
+
+func (a Mirror) restoreSibling(t *transition, sibling, source *video.Record) {
+	switch {
+	case t.Current == nil:
+		a.setCurrent(t, OperationUndelete, *sibling, source)
+	case sibling != t.Current:
+		a.setCurrent(t, OperationRollback, *sibling, source)
+	case !sibling.Availability.Equal(source.Availability) || sibling.LinkGaps != source.LinkGaps || !sibling.FirstCreatedAt.Equal(source.FirstCreatedAt):
+		a.setCurrent(t, OperationAvailability, *sibling, source)
+	}
+}
+
+// setCurrent gives successor all that playback paths depend on.
+func (a Mirror) setCurrent(t *transition, operation Operation, successor video.Record, source *video.Record) {
+	predecessor := video.Record{Generation: t.GetLastOrder()}
+	if t.Current != nil {
+		predecessor.Generation = max(predecessor.Generation, t.Current.GetCommitOrder())
+	}
+	successor.CreatedAt, successor.FirstCreatedAt, successor.SourceName, successor.Lifecycle = source.CreatedAt, source.FirstCreatedAt, source.SourceName, source.Lifecycle
+	successor.ExpiresAt, successor.Generation = time.Time{}, max(successor.Generation, source.GetCommitOrder())
+	successor.OrderAfter(&predecessor, time.Unix(0, 0))
+	t.setCurrent(operation, &successor, a.RetainFor)
+}
+
+// ListPurged returns the replaced records that source has destroyed. The trash keeps its own.
+func (s *State) ListPurged(source *Snapshot) []*video.Record {
+	return slices.DeleteFunc(slices.Clone(s.Retained), func(record *video.Record) bool { return s.IsTrashed(record) || !source.HasRemoved(record.Version) })
+}
