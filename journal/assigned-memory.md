@@ -48,3 +48,18 @@ That trial of v0.7.0, on a reused cluster, was not reproduced. Two causes were f
 | Flash saves its own request counts, so a repeated seed caches rare videos. | Five repetitions of a small scenario with 160 GB: 166, 180, 177, 194 and 196 GB. With the flash emptied each time, four gave 168, 180, 177 and 177. |
 
 The remaining rise after the first trial is in the assignment, probably because the controller has then learned the renditions' shares. It can fail the audit on a reused cluster.
+
+## What a better ranking could gain
+
+Shares of the requested bytes, calculated on the benchmark's sessions:
+
+| Ranking by | 21 GB of memory | 637 GB of flash | Replicas of 7% | Replicas of 50%, clips |
+| --- | --- | --- | --- | --- |
+| The counts and the prior model | 18.0% | 40.3% | 61.8% | 70.8% |
+| The counts and the true requests for each range | 18.9% | 41.5% | 63.4% | 99.5% |
+| Also the true popularity | 21.0% | 44.9% | 68.5% | 99.8% |
+
+A running cluster learns the renditions' shares within minutes and the positions after 3 hours; a new benchmark cluster has neither. That matters only for clips, whose players all climb from the lowest rung.
+
+**Faster counts were built and dropped.** Counts over 100 decayed up to 7 times as fast, with new views weighted to match. In three simulated weeks with a drift of e^0.5 a week, the cached videos then had 99.8% instead of 98.7% of an oracle's starts,
+and 99.3% instead of 97.3% with 15% new videos a week. That is under half a point of hits. For sudden shifts, the node's own cache may instead displace assigned ranges that have a quarter of its requests. A lower factor would let the sample's tail in, which is all equally popular.
