@@ -7,6 +7,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cachemodel"
+	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
 // cacheForecast describes the caches and windows once seeks and time have dispersed all viewers over their videos.
@@ -30,10 +31,16 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 		gatewayBytes += float64(report.CacheBytes) / float64(len(p.videos.lastReports))
 	}
 	var demand cachemodel.Demand
-	for _, state := range p.videos.states {
-		if state.placement != nil {
-			demand.Add(float64(video.DataFragments*state.placement.FragmentBytes), computeDensity(state))
+	parts := parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part cachemodel.Demand) {
+		for _, state := range states {
+			if state.placement != nil {
+				part.Add(float64(video.DataFragments*state.placement.FragmentBytes), computeDensity(state))
+			}
 		}
+		return part
+	})
+	for index := range parts {
+		demand.Merge(&parts[index])
 	}
 	forecast := cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1, lostShare: p.pausedShare}
 	forecast.gatewayCount, forecast.flashHitRatio = float64(max(len(p.videos.lastReports), 1)), p.videos.reads.computeFlashHitRatio()
