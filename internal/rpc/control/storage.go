@@ -103,6 +103,8 @@ type PullRequest struct {
 	PreferredDisk string
 	// Urgent copies compete with playback reads instead of using spare capacity.
 	Urgent bool
+	// BytesPerSecond, unless 0, limits the rate of the copy.
+	BytesPerSecond float64 `cbor:",omitzero"`
 	// Endangered copies get the spare capacity before other copies do.
 	Endangered bool
 	// PatternMarkers are stored with the marker of the record, which may be the only one that a rebuild finds.
