@@ -10,11 +10,18 @@ import (
 	"github.com/sovira/vodstore/internal/platform/parallel"
 )
 
+// maxMemoryHitRatio limits the hits that admission owes to memory alone being assigned. A rolling restart can empty all
+// of it within minutes, and the reserve and the buffers cover the rise of the load only up to about this ratio.
+const maxMemoryHitRatio = 0.3
+
 // cacheForecast describes the caches and windows once seeks and time have dispersed all viewers over their videos.
 type cacheForecast struct {
 	// The residence times, in seconds, in the gateways alone, in the nodes alone, and in all caches.
 	gatewayResidence, nodeResidence, residence float64
 	gatewayCount, flashHitRatio                float64
+	// Beyond durableHitRatio, flashHitRatio counts only as far as the present viewers would keep those
+	// objects in memory by themselves, for refilledResidence.
+	durableHitRatio, refilledResidence float64
 	// operationGrowth, at least 1, is the factor by which the windows shrink.
 	operationGrowth float64
 	// lostShare is the fraction of the nodes' caches that a pause removes.
@@ -45,6 +52,10 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	forecast := cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1, lostShare: p.pausedShare}
 	forecast.gatewayCount, forecast.flashHitRatio = float64(max(len(p.videos.lastReports), 1)), p.videos.reads.computeFlashHitRatio()
 	cacheOnlyBytes, memoryBytes := p.fleet.sumCacheCapacities()
+	assignedBytes := p.fleet.sumAssignedMemory()
+	if forecast.durableHitRatio = forecast.flashHitRatio; cacheOnlyBytes < assignedBytes { // Otherwise flash has what memory has.
+		forecast.durableHitRatio = min(forecast.flashHitRatio, maxMemoryHitRatio)
+	}
 	cacheOnlyBytes *= 1 - forecast.getMeasuredFlashWeight()
 	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
 	var windowBytes, nodeCacheBytes float64
@@ -61,7 +72,20 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	// Viewers also share the windows of those who are just behind them.
 	sharingSeconds := max(0, p.totals.windowSeconds/forecast.operationGrowth-video.SegmentSeconds) / 4
 	forecast.residence, forecast.nodeResidence = forecast.residence+sharingSeconds, demand.FindResidence(nodeCacheBytes)+sharingSeconds
+	if forecast.durableHitRatio < forecast.flashHitRatio {
+		forecast.refilledResidence = demand.FindResidence(gatewayBytes + nodeCacheBytes + assignedBytes/2)
+	}
 	return forecast
+}
+
+// sumAssignedMemory returns a lower bound: CacheBytes has all memory but the windows', and MemoryBytes all but the assigned part.
+func (f *fleet) sumAssignedMemory() (byteCount float64) {
+	for node := range f.nodes {
+		if server := &f.nodes[node]; server.Up && server.Status.MemoryBytes > 0 {
+			byteCount += float64(max(0, server.Status.CacheBytes-server.Status.FlashBytes-server.Status.MemoryBytes))
+		}
+	}
+	return byteCount
 }
 
 // getMeasuredFlashWeight returns how far, from 0 to 1, flash counts by its measured hit ratio instead of
@@ -83,7 +107,7 @@ func (c cacheForecast) computeMissRatio(state *videoState) float64 {
 		gatewayRatio := computeColdMissRatio(density / c.gatewayCount)
 		ratio = max(ratio, computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density))
 	}
-	return (1 - c.flashHitRatio) * ratio
+	return max((1-c.flashHitRatio)*ratio, min((1-c.durableHitRatio)*ratio, math.Exp(-c.refilledResidence*density)))
 }
 
 // computeColdMissRatio returns the peak miss ratio of a cache that has not seen the whole video. After the time

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 )
 
@@ -30,4 +31,13 @@ func TestReadsWithAnotherReplicaAddNoLoadInAPause(t *testing.T) {
 	profile := readProfile{ReadProfile: model.ReadProfile{DiskReplicas: reads}, delivered: reads}
 	profile.DiskAlternatives.Add(reads, 0.75)
 	require.InDelta(t, 0.25*(fallbackFactor-1), profile.computeFallbackGrowth(readUnit{perOperation: 1}), 0.001)
+}
+
+func TestMemoryBeyondTheReserveCountsOnlyIfViewersRefillIt(t *testing.T) {
+	caches := cacheForecast{flashHitRatio: 0.6, durableHitRatio: maxMemoryHitRatio, refilledResidence: 1000, gatewayCount: 1}
+	forecastMissRatio := func(requestRate float32) float64 {
+		return caches.computeMissRatio(&videoState{placement: &video.Placement{Record: video.Record{ObjectCount: 1000}}, playing: model.Traffic{Requests: requestRate}})
+	}
+	require.InDelta(t, 1-maxMemoryHitRatio, forecastMissRatio(0.01), 1e-9)
+	require.InDelta(t, 0.4, forecastMissRatio(100), 1e-9)
 }
