@@ -47,7 +47,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	authorization := g.addRebuildGate(g.responder.Adapt(g.playback.Authorize))
+	authorization := g.addRebuildGate(g.rest.Site.AddLeaseGate(g.responder.Adapt(g.playback.Authorize)))
 	mux.Handle("GET "+playback.AuthorizationPath, authorization)
 	mux.Handle("GET "+playback.OpenAuthorizationPath, authorization)
 	mux.Handle("/", console.Handler())
@@ -62,7 +62,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	})
 	apiHandler := crossOrigin.Handler(restHandler)
 	otherHandler := crossOrigin.Handler(mux)
-	playbackHandler := g.addRebuildGate(g.responder.Adapt(g.servePlayback))
+	playbackHandler := g.addRebuildGate(g.rest.Site.AddLeaseGate(g.responder.Adapt(g.servePlayback)))
 	return g.addOutageHandling(addUploadSlash(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
