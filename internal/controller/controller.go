@@ -80,6 +80,8 @@ type Process struct {
 	shadow   *shadowPlanner
 	// standbyContext is set while the process campaigns.
 	standbyContext atomic.Pointer[context.Context]
+	// isLeaderSilent is signaled at each poll of the election that finds the leader's heartbeat overdue.
+	isLeaderSilent chan struct{}
 }
 
 // Run serves as a standby or as the leader until ctx ends.
@@ -116,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 
 // New adds the controller's procedures to base.Mux, and sets the clock and the marker writer of store.
 func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
-	p := &Process{Node: base, settings: settings, catalog: store, markers: markers.Attach(store, base.Client)}
+	p := &Process{Node: base, settings: settings, catalog: store, isLeaderSilent: make(chan struct{}, 1), markers: markers.Attach(store, base.Client)}
 	p.clock = base.NewClusterClock(func(ctx context.Context) []cluster.Node {
 		registered, _ := store.ListNodes(ctx) // After a failure, the metadata members remain.
 		return registered
@@ -166,6 +168,7 @@ func (p *Process) RunTerms(ctx context.Context) error {
 	go p.catalog.KeepRegistration(ctx, self, fence, p.Logger)
 	go p.clock.Run(ctx)
 	go p.keepConnections(ctx)
+	go p.shadow.runInterimPlans(ctx, p.Client, p.isLeaderSilent)
 	defer p.shadow.loads.Wait()
 	if !p.clock.WaitUntilSynchronized(ctx) {
 		return ctx.Err()

@@ -51,6 +51,16 @@ func (s *peerSet) publishPlan(plan *model.Plan) {
 	})
 }
 
+// waitForDelivery returns once every gateway that answers has the last plan, or after maxReportWait.
+func (s *peerSet) waitForDelivery(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxReportWait)
+	defer cancel()
+	for isPending := true; isPending && wait.Sleep(ctx, maxReportWait/30); {
+		isPending = false
+		s.forEachGateway(func(gateway *peer) { isPending = isPending || gateway.plan != nil && gateway.FailureCount == 0 })
+	}
+}
+
 // publishChange tells the gateways of a new generation, at once if isUrgent.
 func (s *peerSet) publishChange(placement *video.Placement, isUrgent bool) {
 	s.forEachGateway(func(gateway *peer) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
@@ -31,6 +32,8 @@ type shadowPlanner struct {
 	logger   *slog.Logger
 	loads    sync.WaitGroup
 
+	// forwardedAt is when the leader last passed a report on.
+	forwardedAt atomic.Pointer[time.Time]
 	reportMutex sync.Mutex // guards reports
 	reports     []receivedDemand
 
@@ -39,6 +42,8 @@ type shadowPlanner struct {
 	placements *placementLoader
 	fence      cluster.Fence
 	steppedAt  time.Time
+	lastInput  planner.Input // without the demand
+	interim    interimState
 }
 
 type receivedDemand struct {
@@ -86,9 +91,9 @@ func (s *shadowPlanner) applyStep(ctx context.Context, step *planningStep) {
 		s.planner = planner.New(s.settings.getPlannerConfig(), s.settings.Policy)
 		s.placements = &placementLoader{loadBatch: s.newBatchLoader(s.planner)}
 	}
-	s.fence, s.steppedAt = step.Fence, time.Now()
+	s.fence, s.steppedAt, s.interim = step.Fence, time.Now(), interimUnchecked
 	step.Input.Now, step.Input.IsShadow, step.Input.IsLoadingPlacements = s.steppedAt, true, s.placements.isLoading.Load()
-	step.Input.Demand = s.takeDemand()
+	s.lastInput, step.Input.Demand = step.Input, s.takeDemand()
 	if missing := s.planner.Step(step.Input).Missing; len(missing) > 0 {
 		s.placements.startLoading(ctx, &s.loads, missing)
 	}
@@ -124,6 +129,7 @@ func (s *shadowPlanner) takePlanner(fence cluster.Fence) *planner.Planner {
 
 func (p *Process) serveReport(_ context.Context, report *control.GatewayReport) (*control.Empty, error) {
 	if p.standbyContext.Load() != nil {
+		p.shadow.forwardedAt.Store(new(time.Now()))
 		p.shadow.addDemand(report.Demand)
 	}
 	return &control.Empty{}, nil

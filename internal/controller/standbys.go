@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -87,10 +88,14 @@ func (p *Process) serveProbe(ctx context.Context, request *control.ProbeRequest)
 	return &control.ProbeResult{ReachableCount: int(reachableCount.Load())}, nil
 }
 
-// isStopped reports whether the machine of leader refuses connections to its address.
+// isStopped reports whether the machine of leader refuses connections to its address. If it does not answer, a standby makes interim plans.
 func (p *Process) isStopped(ctx context.Context, leader cluster.Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, stoppedProbeTimeout)
 	defer cancel()
 	_, err := control.ProbeNodes.Call(ctx, p.Client, leader.Address, &control.ProbeRequest{})
-	return errors.Is(err, syscall.ECONNREFUSED)
+	isRefused := errors.Is(err, syscall.ECONNREFUSED)
+	if err != nil && !isRefused {
+		loop.Signal(p.isLeaderSilent)
+	}
+	return isRefused
 }
