@@ -21,8 +21,9 @@ reports and hedges, and answers with the window and the disk work. The owner the
 
 - The sender gives up as soon as the healthy copies do not suffice, because only the owner can look for a newer placement. The owner then reads and relays.
 - The owner's cache is not consulted. Using it would relay exactly the popular objects, and the sender's cache is as likely to have them.
-- After a video request, the sender returns the object's audio part, and the owner pins it. **If the audio is requested first, the owner reads the object and relays both parts.** How often real players do that was not measured.
-  Ending it needs a checksum for each part in the manifest.
+- After a video request, the sender returns the object's audio part, and the owner pins it. On a remuxed file, hls.js requested the video 0 to 35 ms before the audio, but Shaka the audio 0 to 20 ms before the video,
+  and sometimes a segment ahead. So a forwarded audio request that is not urgent waits up to 100 ms for its video's read. **After that, the owner reads the object and relays both parts.** Ending that needs a checksum
+  for each part in the manifest.
 
 ## Results
 

@@ -93,7 +93,7 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 
 	t.Run("video and audio share one read in any order", func(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "clip.mp4")
-		arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=48 -f lavfi -i sine=d=48 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
+		arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=96 -f lavfi -i sine=d=96 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
 		output, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		source, err := os.ReadFile(file)
@@ -118,12 +118,16 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 			}
 		})
 		require.Equal(t, third, increase["cache_misses_total"])
-		for _, videoPath := range videoPaths[2*third:] {
-			var group sync.WaitGroup
-			group.Go(func() { readPath(0, videoPath) })
-			group.Go(func() { readPath(1, getAudioPath(videoPath)) })
-			group.Wait()
-		}
+		increase = measureIncrease(func() {
+			for _, videoPath := range videoPaths[2*third:] {
+				var group sync.WaitGroup
+				group.Go(func() { readPath(1, getAudioPath(videoPath)+"?CMCD=bl%3D20000") })
+				time.Sleep(20 * time.Millisecond) // as Shaka does
+				group.Go(func() { readPath(0, videoPath) })
+				group.Wait()
+			}
+		})
+		require.Positive(t, increase["delegated_bytes_total"], "audio waits for the video that follows it closely")
 		for path, body := range bodies.Range {
 			require.True(t, bytes.Equal(owner.get(t, path.(string)).requireStatus(t, http.StatusOK).body, body.([]byte)), path)
 		}

@@ -35,6 +35,9 @@ func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
 func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) error {
 	entry := s.server.Cache.Join(s.request.Context(), audio, s.timing.Deadline)
 	if entry == nil {
+		entry = s.waitForDelegatedAudio(audio)
+	}
+	if entry == nil {
 		return s.loadPairedSlice(slice, audio, s.object)
 	}
 	s.server.Cache.Unpin(audio)

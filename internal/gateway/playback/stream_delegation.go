@@ -2,13 +2,32 @@ package playback
 
 import (
 	"math"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
+
+// Browsers request a segment's video within 20 ms of its audio, in either order (journal/delegated-reads.md).
+const maxAudioWait, audioPollInterval = 100 * time.Millisecond, 10 * time.Millisecond
+
+// waitForDelegatedAudio returns the audio part if a request for the video brings it soon, and otherwise nil.
+// Reading the object here would mean relaying the video.
+func (s *streamRequest) waitForDelegatedAudio(audio segmentcache.Key) (entry *segmentcache.Entry) {
+	ctx, cache := s.request.Context(), s.server.Cache
+	if forwarding.GetDelegate(ctx) == nil || time.Until(s.timing.Deadline) <= selection.UrgentSlack || s.timing.IsExcess || !cache.CanHold(int(audio.Length)) {
+		return nil
+	}
+	for endsAt := time.Now().Add(maxAudioWait); entry == nil && time.Now().Before(endsAt) && wait.Sleep(ctx, audioPollInterval); {
+		entry = cache.Join(ctx, audio, s.timing.Deadline)
+	}
+	return entry
+}
 
 // selectDelegate returns the gateway that is to read slice in place of this one, or nil. A body is either
 // read there in full, or relayed in full.
