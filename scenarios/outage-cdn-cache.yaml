@@ -1,8 +1,6 @@
 # A CDN that serves five times the site's capacity loses its cache. The disks may read each segment once.
 extends: outage-site.yaml
-viewers: 1750
-ramp: 90s
-warmup: 120s
+viewers: 2100
 catalog:
   groups:
     - {videos: 12, length: 10m, zipf: 0.5}

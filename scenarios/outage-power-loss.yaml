@@ -1,7 +1,7 @@
 # Every process is killed for 35 s, and all viewers return at once. The measurement begins 20 s after the
 # processes start. Nobody may stall from then on, and from 60 s after that start nobody may be refused.
 extends: outage-site.yaml
-warmup: 145s
+warmup: 185s
 duration: 100s
 behavior: {retries: 3}
 faults:

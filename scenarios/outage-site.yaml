@@ -2,8 +2,8 @@
 version: 1
 viewers: 385
 preroll: 1s
-ramp: 60s
-warmup: 90s
+ramp: 110s
+warmup: 130s
 duration: 90s
 metadata_byte_scale: 0.004
 wait_for_replicas: true
