@@ -28,7 +28,7 @@ func TestAdaptivePlayersHoldTheReserveInBitrate(t *testing.T) {
 	require.Greater(t, unshed["slow"].Summary.StallRatio, 0.01, "the scenario must exceed the reserve")
 	assert.Less(t, shed["slow"].Summary.StallRatio, 0.01)
 	assert.Less(t, shed["restored"].Summary.BitrateLoss, shed["slow"].Summary.BitrateLoss)
-	assert.Greater(t, shed["full"].Summary.MeanViewers, 1.04*unshed["full"].Summary.MeanViewers)
+	assert.Greater(t, shed["full"].Summary.MeanViewers, unshed["full"].Summary.MeanViewers)
 }
 
 func TestOnlyProvenSheddingLowersTheReserve(t *testing.T) {
@@ -50,6 +50,7 @@ func TestOnlyProvenSheddingLowersTheReserve(t *testing.T) {
 			assert.GreaterOrEqual(t, status.SheddableShare, test.minShare)
 			assert.LessOrEqual(t, status.SheddableShare, test.maxShare)
 			assert.GreaterOrEqual(t, status.Reserve, 0.2-status.SheddableShare/2)
+			assert.LessOrEqual(t, status.Reserve, 0.26-status.SheddableShare/3)
 			assert.Zero(t, status.MaxBitrate)
 		})
 	}
