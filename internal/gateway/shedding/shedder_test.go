@@ -203,3 +203,16 @@ func TestNormalSpeedOutlastsSlowResponses(t *testing.T) {
 	require.Negative(t, bound.minBuffer)
 	require.Equal(t, 32*time.Second, bound.likelyBuffer)
 }
+
+func TestFastViewerOnTheLowestRungDoesNotStall(t *testing.T) {
+	player := newTestPlayer(time.Minute)
+	player.bitrates, player.speed, player.fastPeriod, player.sendsCMCD = []float64{2e6, 2.5e6, 5e6, 8e6}, maxSpeed, time.Hour, false
+	player.onSignal = func(p *testPlayer, signal Signal) {
+		if scaleDuration(signal.Hold, p.speed) > p.segmentDuration {
+			p.rung = max(0, p.rung-1)
+		}
+	}
+	result := player.play(overloadPlan, time.Minute, 20*time.Minute)
+	require.Positive(t, result.sumHolds())
+	require.Zero(t, result.stalled)
+}

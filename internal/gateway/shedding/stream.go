@@ -119,11 +119,13 @@ func (s *stream) computePacingHold(request *Request, excludedBitrate float64) ti
 		return 0
 	}
 	buffer := s.buffer.likelyBuffer
-	if s.isAdaptive {
+	if s.isAdaptive && request.Bitrate > request.Bitrates[0] {
 		buffer = request.Buffer // At any speed, such a player copes with a slow link.
 	}
 	if !isAboveLimit {
-		return limitHold(scaleDuration(request.Duration, request.Bitrate/excludedBitrate), request.Duration, buffer)
+		hold := scaleDuration(request.Duration, request.Bitrate/excludedBitrate)
+		// A hold of 1/maxSpeed of its segment drains no buffer.
+		return max(limitHold(hold, request.Duration, buffer), limitHold(min(hold, request.Duration/maxSpeed), request.Duration, request.Buffer))
 	}
 	hold := limitHold(scaleDuration(request.Duration, request.Bitrate/(pacingFactor*excludedBitrate)), request.Duration, buffer)
 	if s.drainedTime < maxDrainedTime {
