@@ -68,7 +68,7 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 }
 
 func (s *Store) createWriter(ctx context.Context, identity Identity, expectedBytes int64, preferredDisk string) (*Writer, error) {
-	if err := video.ValidateID(identity.VideoID); err != nil {
+	if err := video.ValidateStoredID(identity.VideoID); err != nil {
 		return nil, err
 	}
 	writer := &Writer{store: s, header: header{Identity: identity}, expectedBytes: expectedBytes}
