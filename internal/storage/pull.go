@@ -86,9 +86,6 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest,
 	}
 	defer context.AfterFunc(pipeline.diskContext, releaseSlot)()
 	defer pipeline.Close()
-	if len(request.Staged) > 0 {
-		return s.pullWithStagedCopies(pipeline, request, layout, job)
-	}
 	usesWindows := func() bool { return s.peers.UsesWindows(placement) }
 	err = pipeline.appendFetchedBlocks(source.offsets, usesWindows, func(index int) (*buffer.Buffer, error) {
 		return readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {

@@ -45,8 +45,6 @@ type Job struct {
 	Purpose   Purpose
 	Placement *video.Placement
 	Target    video.Copy
-	// Staged are temporary copies on the target node; see BeginStaging.
-	Staged []video.Copy
 	// PreferredDisk is the path of a disk of the target node, or empty.
 	PreferredDisk string
 	// UnreferencedCopies may serve as sources.
@@ -200,7 +198,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.PullRequest {
 	request := &control.PullRequest{
 		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
-		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion, PreferredDisk: job.PreferredDisk, Staged: job.Staged,
+		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion, PreferredDisk: job.PreferredDisk,
 	}
 	if job.AvoidsHome {
 		request.Placement.Homes[job.Target.Fragment].Node = 0

@@ -119,14 +119,11 @@ func (r *Repairer) replaceCopies(ctx context.Context, state *versionState, needs
 		maxJobs = 1
 	}
 	jobs := r.assignTargets(state, planned, maxJobs, class)
-	staging := r.beginStaging(ctx, state, jobs)
-	defer staging.release()
 	results, err := r.applyChanges(ctx, state, len(jobs)+len(needs.retiredExtras), func(index int) error {
 		if index >= len(jobs) {
 			return r.config.Mover.RemoveExtra(ctx, next.reference, needs.retiredExtras[index-len(jobs)])
 		}
 		job := jobs[index]
-		defer staging.enter(index)()
 		defer class.acquireTarget(job.Target.Node)()
 		if release := class.tryAcquireSource(state.view.Get(state.Homes[job.Target.Fragment].Node)); release != nil {
 			defer release()

@@ -99,8 +99,6 @@ type PullRequest struct {
 	Placement video.Placement
 	Sources   []cluster.Node // the nodes of Placement
 	Target    video.Copy
-	// Staged are temporary copies of other fragments, which the node decodes together with Target if it can.
-	Staged []video.Copy `cbor:",omitempty"`
 	// PreferredDisk is the path of the disk that receives Target if it can.
 	PreferredDisk string
 	// Urgent copies compete with playback reads instead of using spare capacity.
