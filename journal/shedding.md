@@ -64,3 +64,10 @@ The last gains about 2%, where 11% were expected: without CMCD a filling player 
 It would also take buffers from viewers who are at no risk. With a reserve of 0.05, fixed players stalled for 12% at five times the seeks, so theirs stays 0.2.
 
 With ten times the seeks, adaptive players stall for 6% instead of 22%. The rest is positioning, which no rung saves.
+
+## The lowered reserve still covers what the full one did
+
+| Adaptive players at the limit, two seeds | Without shedding: viewers; stalls | With: viewers; stalls; lost bitrate |
+| --- | --- | --- |
+| Five times the seeks | 422-427; 4.5-5.3% | 435-460; 0.02-0.33%; 26-33% |
+| Six times the switches | 422-427; 0.001% | 435-460; 0; 20-24% |
