@@ -1,0 +1,72 @@
+package staging
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// arrivals orders the PUTs in progress. ffmpeg does not wait for a response, so it has several of one playlist
+// in progress, and still has some when it has exited.
+type arrivals struct {
+	mutex   sync.Mutex
+	pending []*arrival
+}
+
+type arrival struct {
+	path      string   // bucket/key
+	successor *arrival // a later PUT of the key that has been queued first
+	isDone    chan struct{}
+	err       error
+}
+
+func (a *arrivals) add(bucket, key string) *arrival {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	added := &arrival{path: bucket + "/" + key, isDone: make(chan struct{})}
+	a.pending = append(a.pending, added)
+	return added
+}
+
+func (a *arrivals) remove(ended *arrival, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.pending, ended.err = slices.DeleteFunc(a.pending, func(other *arrival) bool { return other == ended }), err
+	close(ended.isDone)
+}
+
+// enqueueInOrder calls enqueue, unless a later PUT of the key has done so. The write then counts as overwritten by that one.
+func (a *arrivals) enqueueInOrder(own *arrival, enqueue func() <-chan error) error {
+	a.mutex.Lock()
+	if successor := own.successor; successor != nil {
+		a.mutex.Unlock()
+		<-successor.isDone
+		return successor.err
+	}
+	for _, earlier := range a.pending[:slices.Index(a.pending, own)] {
+		if earlier.path == own.path {
+			earlier.successor = own
+		}
+	}
+	result := enqueue()
+	a.mutex.Unlock()
+	return <-result
+}
+
+// waitForPrefix returns once the PUTs under prefix that are in progress now have ended.
+func (a *arrivals) waitForPrefix(ctx context.Context, bucket, prefix string) error {
+	a.mutex.Lock()
+	pending := slices.Clone(a.pending)
+	a.mutex.Unlock()
+	for _, other := range pending {
+		if strings.HasPrefix(other.path, bucket+"/"+prefix) {
+			select {
+			case <-other.isDone:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package staging
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sort"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/service"
+)
+
+const (
+	// A pack takes no further write once it has maxPackBytes.
+	maxPackBytes    = 64 << 20
+	packObjectBytes = 1 << 20
+	// retryTimeout is how long a write outlasts an outage. Encoders do not repeat a request that has failed.
+	retryTimeout = 50 * time.Second
+)
+
+// queuedWrite is the operations of one request.
+type queuedWrite struct {
+	operations []operation
+	body       *body // nil without bytes
+	result     chan error
+}
+
+// appendToLog returns once operations are durable. The writes that queue behind a pack form the next one, in order.
+func (s *Store) appendToLog(d directory, content *body, operations ...operation) error {
+	return <-s.enqueueWrite(d, content, operations...)
+}
+
+func (s *Store) enqueueWrite(d directory, content *body, operations ...operation) (result <-chan error) {
+	id, write := d.getLogID(), &queuedWrite{operations: operations, body: content, result: make(chan error, 1)}
+	s.mutex.Lock()
+	if _, isRunning := s.queues[id]; !isRunning {
+		go s.writeQueue(id)
+	}
+	s.queues[id] = append(s.queues[id], write)
+	s.mutex.Unlock()
+	return write.result
+}
+
+func (s *Store) writeQueue(id string) {
+	for {
+		batch := s.takeBatch(id)
+		if len(batch) == 0 {
+			return
+		}
+		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, id, batch) })
+		for _, write := range batch {
+			write.result <- err
+		}
+	}
+}
+
+// takeBatch removes an empty queue.
+func (s *Store) takeBatch(id string) []*queuedWrite {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue, count := s.queues[id], 0
+	for size := int64(0); count < len(queue) && size < maxPackBytes; count++ {
+		if queue[count].body != nil {
+			size += queue[count].body.size
+		}
+	}
+	if s.queues[id] = queue[count:]; count == 0 {
+		delete(s.queues, id)
+	}
+	return queue[:count]
+}
+
+func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		err := attempt()
+		if err != nil && service.ToProblem(err).Status != http.StatusServiceUnavailable {
+			err = backoff.Permanent(err)
+		}
+		return struct{}{}, err
+	}, backoff.WithMaxElapsedTime(retryTimeout))
+	return err
+}
+
+func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite) error {
+	if err := s.Videos.Catalog.CheckUpgradeComplete(ctx); err != nil {
+		return err
+	}
+	var operations []operation
+	source := &packSource{}
+	for _, write := range batch {
+		if operations = append(operations, write.operations...); write.body != nil && write.body.size > 0 {
+			source.bodies = append(source.bodies, write.body)
+		}
+	}
+	index, err := encodeIndex(operations)
+	if err != nil {
+		return err
+	} else if len(index) > manifest.MaxObjectBytes {
+		return api.NewProblem(http.StatusRequestEntityTooLarge, "the list of the prefix's objects has %d bytes, expected at most %d", len(index), manifest.MaxObjectBytes)
+	}
+	size := source.setIndex(index)
+	result, err := s.uploader.Upload(ctx, ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index))}, source, size, func(source io.ReaderAt) (*media.Asset, error) {
+		return media.OpenConcatenation(source, size, int64(len(index)), packObjectBytes), nil
+	})
+	if err != nil {
+		return err
+	}
+	s.packCount.Inc()
+	written, err := decodePack(&result.Record, index)
+	if err != nil {
+		return err
+	}
+	var predecessor video.Version
+	if result.Replaced != nil {
+		predecessor = result.Replaced.Version
+	}
+	log := s.getCachedLog(id)
+	log.ownPacks.Store(predecessor, written)
+	log.entryCount.Add(int64(len(operations) + len(index)/bytesPerEntry))
+	s.logs.Set(id, log)
+	return nil
+}
+
+// packSource concatenates an index and bodies.
+type packSource struct {
+	bodies  []*body
+	readers []io.ReaderAt
+	offsets []int64 // of each reader, and the end
+}
+
+func (p *packSource) setIndex(index []byte) (size int64) {
+	size = int64(len(index))
+	p.readers, p.offsets = []io.ReaderAt{bytes.NewReader(index)}, []int64{0, size}
+	for _, content := range p.bodies {
+		size += content.size
+		p.readers, p.offsets = append(p.readers, content), append(p.offsets, size)
+	}
+	return size
+}
+
+func (p *packSource) ReadAt(destination []byte, offset int64) (total int, err error) {
+	for index := sort.Search(len(p.readers), func(index int) bool { return p.offsets[index+1] > offset }); total < len(destination); index++ {
+		if index == len(p.readers) {
+			return total, io.EOF
+		}
+		length := min(int64(len(destination)-total), p.offsets[index+1]-offset)
+		if _, err := p.readers[index].ReadAt(destination[total:][:length], offset-p.offsets[index]); err != nil {
+			return total, err
+		}
+		total, offset = total+int(length), offset+length
+	}
+	return total, nil
+}
+
+// CheckIntegrity is called by the uploader before its commit.
+func (p *packSource) CheckIntegrity() (err error) {
+	for _, content := range p.bodies {
+		err = errors.Join(err, content.CheckIntegrity())
+	}
+	return err
+}

@@ -1,0 +1,235 @@
+package staging
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// The types of this file are stored formats. Their values are immutable, apart from the collections of a state.
+
+// Object is an object, a part, or a multipart upload.
+type Object struct {
+	Key        string    `cbor:"1,keyasint"`
+	Size       int64     `cbor:"2,keyasint,omitempty"`
+	ETag       string    `cbor:"3,keyasint,omitempty"`
+	ModifiedAt time.Time `cbor:"4,keyasint"`
+	// Headers has the user's metadata and the representation headers, by lower-case name.
+	Headers map[string]string `cbor:"5,keyasint,omitempty"`
+	// UploadID is set for a multipart upload, its parts and its result.
+	UploadID   string `cbor:"6,keyasint,omitempty"`
+	PartNumber int    `cbor:"7,keyasint,omitempty"`
+
+	Extents []extent `cbor:"8,keyasint,omitempty"`
+	// Position is that of the pack that staged the object or its deletion.
+	Position  position `cbor:"9,keyasint,omitempty"`
+	IsDeleted bool     `cbor:"10,keyasint,omitempty"`
+}
+
+// extent is a range of the source of a pack, or of the video.
+type extent struct {
+	_              struct{} `cbor:",toarray"`
+	Version        video.Version
+	IsOfVideo      bool
+	Offset, Length int64
+}
+
+// position is the creation time of a pack. The catalog makes it increase with each version of an ID, also after a delete.
+type position int64
+
+// snapshot is the objects of one version of the video. It is logged before that version is committed, and applies while it is current.
+type snapshot struct {
+	Version video.Version
+	// Position is that of the last pack that the snapshot includes.
+	Position position
+	// Objects are sorted by key.
+	Objects []*Object
+	// EntryKeys are the objects whose deletion takes the video down.
+	EntryKeys  []string
+	PreparedAt time.Time
+	IsReleased bool
+}
+
+// state is the result of a log's operations.
+type state struct {
+	// Start identifies the log, whose ID is used again after it has been erased.
+	Start, Position position
+	Staged          map[string]*Object
+	Uploads         map[string]*Object
+	// Parts holds those of each upload by number.
+	Parts     map[string]map[int]*Object
+	Snapshots []*snapshot
+}
+
+func newState(start position) *state {
+	return &state{Start: start, Staged: map[string]*Object{}, Uploads: map[string]*Object{}, Parts: map[string]map[int]*Object{}}
+}
+
+func (s *state) clone() *state {
+	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots)}
+	for id, parts := range s.Parts {
+		cloned.Parts[id] = maps.Clone(parts)
+	}
+	return cloned
+}
+
+type operationKind uint8
+
+const (
+	putObject operationKind = iota + 1
+	putObjectIfAbsent
+	// stageDeletion hides the key in every snapshot up to the next commit. forgetObject is for a directory without commits.
+	stageDeletion
+	forgetObject
+	beginUpload
+	putPart
+	completeUpload
+	abortUpload
+	prepareCommit
+	// releaseSnapshot drops what a committed snapshot has made obsolete.
+	releaseSnapshot
+	discardStaged
+	// storeCheckpoint changes nothing. It lets a reader skip the packs up to the position of its state.
+	storeCheckpoint
+)
+
+type operation struct {
+	Kind operationKind `cbor:"1,keyasint"`
+	// Object has no extents. The bytes of objects and parts follow the pack's index, in the order of their operations.
+	Object   *Object       `cbor:"2,keyasint,omitempty"`
+	Parts    []Part        `cbor:"3,keyasint,omitempty"`
+	Snapshot *snapshot     `cbor:"4,keyasint,omitempty"`
+	Version  video.Version `cbor:"5,keyasint,omitzero"`
+	State    *state        `cbor:"6,keyasint,omitempty"`
+}
+
+// Part selects a part for the completion of its upload.
+type Part struct {
+	Number int
+	ETag   string
+}
+
+// pack is one version of a log's ID: a batch of operations, followed by their bytes.
+type pack struct {
+	version    video.Version
+	position   position
+	indexBytes int64
+	operations []operation
+}
+
+func (s *state) applyPack(next *pack) {
+	s.Position = next.position
+	offset := next.indexBytes
+	for _, operation := range next.operations {
+		var object Object
+		if operation.Object != nil {
+			object = *operation.Object
+			if object.Position = next.position; object.Size > 0 && operation.Kind != completeUpload {
+				object.Extents = []extent{{Version: next.version, Offset: offset, Length: object.Size}}
+				offset += object.Size
+			}
+		}
+		s.applyOperation(&operation, &object)
+	}
+}
+
+func (s *state) applyOperation(operation *operation, object *Object) {
+	switch operation.Kind {
+	case putObject, putObjectIfAbsent, stageDeletion:
+		if object.IsDeleted = operation.Kind == stageDeletion; operation.Kind != putObjectIfAbsent || s.Staged[object.Key] == nil {
+			s.Staged[object.Key] = object
+		}
+	case forgetObject:
+		delete(s.Staged, object.Key)
+	case beginUpload:
+		if s.Uploads[object.UploadID] == nil {
+			s.Uploads[object.UploadID], s.Parts[object.UploadID] = object, map[int]*Object{}
+		}
+	case putPart:
+		if parts := s.Parts[object.UploadID]; parts != nil {
+			parts[object.PartNumber] = object
+		}
+	case completeUpload:
+		if extents, isComplete := s.joinParts(object.UploadID, operation.Parts); isComplete {
+			object.Extents, s.Staged[object.Key] = extents, object
+			s.removeUpload(object.UploadID)
+		}
+	case abortUpload:
+		s.removeUpload(object.UploadID)
+	case prepareCommit:
+		if s.findSnapshot(operation.Snapshot.Version) < 0 {
+			s.Snapshots = append(s.Snapshots, operation.Snapshot)
+		}
+	case releaseSnapshot:
+		s.release(operation.Version)
+	case discardStaged:
+		clear(s.Staged)
+		clear(s.Uploads)
+		clear(s.Parts)
+	case storeCheckpoint:
+	}
+}
+
+func (s *state) removeUpload(id string) {
+	delete(s.Uploads, id)
+	delete(s.Parts, id)
+}
+
+// joinParts reports false if one of parts is absent or has been replaced.
+func (s *state) joinParts(uploadID string, parts []Part) (extents []extent, isComplete bool) {
+	for _, listed := range parts {
+		part := s.Parts[uploadID][listed.Number]
+		if part == nil || part.ETag != listed.ETag {
+			return nil, false
+		}
+		extents = append(extents, part.Extents...)
+	}
+	return extents, true
+}
+
+func (s *state) findSnapshot(version video.Version) (index int) {
+	return slices.IndexFunc(s.Snapshots, func(candidate *snapshot) bool { return candidate.Version == version })
+}
+
+// release takes a version that has been current. No earlier snapshot can be committed after that, because each
+// commit is conditional on the version that was current before its snapshot was logged.
+func (s *state) release(version video.Version) {
+	index := s.findSnapshot(version)
+	if index < 0 {
+		return
+	}
+	released := *s.Snapshots[index]
+	released.IsReleased = true
+	s.Snapshots = append([]*snapshot{&released}, s.Snapshots[index+1:]...)
+	maps.DeleteFunc(s.Staged, func(_ string, object *Object) bool { return object.Position <= released.Position })
+	for _, object := range released.Objects {
+		s.removeUpload(object.UploadID)
+	}
+}
+
+// listStoredObjects returns the staged objects and the parts.
+func (s *state) listStoredObjects() []*Object {
+	objects := slices.Collect(maps.Values(s.Staged))
+	for _, parts := range s.Parts {
+		objects = slices.AppendSeq(objects, maps.Values(parts))
+	}
+	return objects
+}
+
+// applyPacks takes the stored packs after s.Position in order. Those before a checkpoint may be missing.
+func (s *state) applyPacks(packs []*pack) {
+	for _, next := range packs {
+		for _, operation := range next.operations {
+			if checkpoint := operation.State; checkpoint != nil && checkpoint.Start == s.Start && checkpoint.Position > s.Position {
+				*s = *checkpoint.clone()
+			}
+		}
+	}
+	for _, next := range packs {
+		if next.position > s.Position {
+			s.applyPack(next)
+		}
+	}
+}
