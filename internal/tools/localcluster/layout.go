@@ -96,6 +96,10 @@ func (c *Cluster) planProcesses(config Config) error {
 		if config.isOwnExecutable {
 			flags = append(flags, "--memory-bytes", strconv.FormatInt(gatewayBytes, 10))
 		}
+		if config.ServesS3 {
+			address := ports.allocateAddress(1)
+			flags, c.S3Endpoints = append(flags, "--s3-listen", address), append(c.S3Endpoints, "http://"+address)
+		}
 		addProcess(cluster.RoleGateway, index, ports.allocateAddress(1), flags...)
 	}
 	// The storage nodes of an earlier run hold fragments, so they start even beyond StorageNodes.

@@ -47,6 +47,7 @@ type Config struct {
 	StorageCacheBytes *int64 // nil omits the flag
 	FlashBytes        int64  // of each storage node; 0 for no flash directory
 	AllowInjection    bool
+	ServesS3          bool // Each gateway gets --s3-listen.
 	Policy            string
 	ExtraFlags        map[cluster.Role][]string
 	// PrepareProcess runs before a process first starts, once its data directory exists. It may be nil.
@@ -60,6 +61,7 @@ type Cluster struct {
 	FormatVersion        int        `json:"format_version"`
 	Token                string     `json:"token"`
 	Gateways             []string   `json:"gateways"`
+	S3Endpoints          []string   `json:"s3_endpoints,omitempty"`
 	CredentialsDirectory string     `json:"credentials"`
 	Processes            []*Process `json:"processes"`
 	Directory            string     `json:"-"`
