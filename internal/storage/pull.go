@@ -86,7 +86,7 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest,
 	}
 	defer context.AfterFunc(pipeline.diskContext, releaseSlot)()
 	defer pipeline.Close()
-	usesWindows := func() bool { return s.peers.UsesWindows(placement) }
+	usesWindows := func() bool { return source.readsBatches || s.peers.UsesWindows(placement) }
 	err = pipeline.appendFetchedBlocks(source.offsets, usesWindows, func(index int) (*buffer.Buffer, error) {
 		return readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
 			return source.readBlock(ctx, index, priority)

@@ -19,9 +19,11 @@ import (
 type pullSource struct {
 	identity fragmentstore.Identity
 	// offsets has the logical offset of each block, and then the end of the last.
-	offsets   []int64
-	manifest  []byte // nil unless the copy is whole
-	readBlock func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error)
+	offsets  []int64
+	manifest []byte // nil unless the copy is whole
+	// readsBatches means that readBlock should be called for one block after another.
+	readsBatches bool
+	readBlock    func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error)
 }
 
 func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout, target video.Copy) (*pullSource, error) {
@@ -53,11 +55,14 @@ func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout,
 		}
 		source.offsets = append(source.offsets, source.offsets[blockIndex]+layout.SumReplicaBytes(objectIndex, objectIndex+1))
 	}
+	source.readsBatches = source.offsets[len(objectIndexes)]*minBatchLength <= int64(len(objectIndexes))*video.DataFragments*s.getBatchBytes()
 	batch := &objectBatch{server: s, placement: placement, layout: layout}
 	source.readBlock = func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error) {
 		objectIndex := objectIndexes[blockIndex]
-		if object := batch.takeObject(ctx, objectIndex, target.GetRangeEnd(objectIndex), priority); object != nil {
-			return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object), nil
+		if source.readsBatches || s.peers.UsesWindows(placement) {
+			if object := batch.takeObject(ctx, objectIndex, target.GetRangeEnd(objectIndex), priority); object != nil {
+				return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object), nil
+			}
 		}
 		priority.Sequence = fetch.Sequence{ReaderID: readerID, End: target.GetRangeEnd(objectIndex)}
 		object, err := s.peers.ReadObject(ctx, placement, layout, objectIndex, priority)
@@ -69,6 +74,9 @@ func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout,
 	}
 	return source, nil
 }
+
+// A batch has minBatchLength objects or more, and at most maxBatchBytes of each fragment.
+const minBatchLength, maxBatchBytes = 8, 128 << 10
 
 // objectBatch reads small objects, such as audio, with one request for many. Their requests would
 // otherwise take more CPU time than their bytes.
@@ -83,18 +91,27 @@ type objectBatch struct {
 	hasFailed bool
 }
 
+// getBatchBytes returns the limit on a batch's bytes of each fragment. The holders' disks probably resemble this node's.
+func (s *server) getBatchBytes() int64 {
+	switch {
+	case !s.queue.AllowsMemory():
+		return 0
+	case s.queue.GetFeedback().ServiceTime > minWindowServiceTime:
+		return int64(min(s.queue.GetSequentialBytes(diskqueue.File{}), maxBatchBytes))
+	}
+	return maxBatchBytes
+}
+
 // takeObject returns nil if the caller has to read the object by itself. A batch stays before the object end.
 func (b *objectBatch) takeObject(ctx context.Context, index, end int, priority fetch.Priority) []byte {
-	const minBatchLength, maxBatchBytes = 8, 128 << 10 // of each fragment
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.first <= index && index < b.first+len(b.objects) {
 		return b.objects[index-b.first]
 	}
-	// The holders' disks probably resemble this node's.
-	offsets, maxBytes := b.layout.Offsets, int64(min(b.server.queue.GetSequentialBytes(diskqueue.File{}), maxBatchBytes))
+	offsets, maxBytes := b.layout.Offsets, b.server.getBatchBytes()
 	length := sort.Search(end-index, func(count int) bool { return offsets[index+count+1]-offsets[index] > maxBytes })
-	if b.hasFailed || length < min(minBatchLength, end-index) || length < 2 || !b.server.peers.UsesWindows(b.placement) {
+	if b.hasFailed || length < min(minBatchLength, end-index) || length < 2 {
 		return nil
 	}
 	objects, err := b.server.peers.ReadObjects(ctx, b.placement, b.layout, index, index+length, priority)
