@@ -10,25 +10,10 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
-	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const statusRetryDelay = 100 * time.Millisecond
-
-// findUsedShard returns the first shard that has been opened, or in which a restore or rebuild has begun, or nil.
-func (c *Catalog) findUsedShard(ctx context.Context) (*shard, error) {
-	for _, shard := range c.shards {
-		results, err := shard.Read(ctx, clientv3.OpGet(schema.ShardCountKey), clientv3.OpGet(schema.RebuildKey), clientv3.OpGet(schema.ReconcileKey))
-		if err != nil || len(results[0])+len(results[1])+len(results[2]) > 0 {
-			return shard, err
-		}
-		if records, err := shard.Get(ctx, schema.CurrentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil || len(records.Kvs) > 0 {
-			return shard, err
-		}
-	}
-	return nil, nil
-}
 
 // Create opens an empty catalog as that of a new cluster.
 func (c *Catalog) Create(ctx context.Context) error {
@@ -51,7 +36,7 @@ func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 	if c.memberClient == nil {
 		return nil
 	}
-	if used, err := c.findUsedShard(ctx); err != nil || used == c.shards[0] {
+	if used, err := c.requestUsedShard(ctx); err != nil || used == c.shards[0] {
 		return err
 	} else if used != nil { // Shard 0 may never have been read, but it then has the storage nodes.
 		if counter, err := c.ReadNodeCounter(ctx); err != nil || counter.GetLastID() > 0 {

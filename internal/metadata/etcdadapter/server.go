@@ -35,6 +35,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/platform/fdlimit"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -102,6 +103,8 @@ func StartServer(c Config) (*Server, error) {
 		etcd.HardStop()
 		return nil, errors.Join(err, peerListener.Close())
 	}
+	const maxClientDescriptorShare = 0.8 // etcd exits if it cannot open a file.
+	clientListener = fdlimit.LimitListener(clientListener, maxClientDescriptorShare, c.Node.Logger)
 	nodes := &nodeScanner{server: s}
 	ctx, stopIndexing := context.WithCancel(context.Background())
 	s.stopIndexing = stopIndexing

@@ -18,7 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/fdlimit"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -38,6 +40,9 @@ const (
 func CountShards(expectedVideos int64) int {
 	return int(max(expectedVideos-1, 0)/videosPerShard) + 1
 }
+
+// maxControlDescriptorShare exceeds the share of the shards' clients, because the members also call each other on this port.
+const maxControlDescriptorShare = 0.9
 
 // Config holds the flags of a metadata member.
 type Config struct {
@@ -101,6 +106,13 @@ func Run(ctx context.Context, config Config) error {
 	control.GetMemberStatus.Handle(process.Mux, func(context.Context, *control.Empty) (*control.MemberStatus, error) {
 		return self.getStatus(), nil
 	})
+	store, err := catalog.Open(process.Credentials)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	store.ServeUsedShard(process.Mux)
+	process.Listener = fdlimit.LimitListener(process.Listener, maxControlDescriptorShare, process.Logger)
 	control.GetShardChecksum.Handle(process.Mux, self.getShardChecksum)
 	control.ForceRecovery.Handle(process.Mux, self.forceRecovery)
 	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
