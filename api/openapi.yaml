@@ -993,7 +993,7 @@ components:
         retained_bytes: {type: integer, format: int64}
         trash_count: {type: integer, description: "The versions of deleted videos, which the other fields omit."}
         trash_bytes: {type: integer, format: int64}
-    Operation: {type: string, enum: [upload, rollback, adopt, availability, public_files, delete, undelete, purge, erase, expire, unknown]}
+    Operation: {type: string, enum: [upload, rollback, adopt, availability, public_files, delete, undelete, purge, erase, expire, conflict, unknown]}
     Change:
       type: object
       required: [id, operation, time]
@@ -1094,7 +1094,7 @@ components:
       type: object
       required: [snapshots]
       properties:
-        snapshots: {type: array, items: {type: object, properties: {id: {type: string}, state: {type: string, format: byte}, error: {type: string}}}}
+        snapshots: {type: array, items: {type: object, properties: {id: {type: string}, state: {type: string, format: byte}, exists: {type: boolean}, error: {type: string}}}}
         ticket: {type: string, format: byte}
         merge: {type: boolean}
     SnapshotResult:

@@ -90,7 +90,9 @@ type MirrorProgress struct {
 type Snapshot struct {
 	ID    string `json:"id"`
 	State []byte `json:"state,omitempty"`
-	Error string `json:"error,omitempty"`
+	// Exists means that the ID has a current version.
+	Exists bool   `json:"exists,omitempty"`
+	Error  string `json:"error,omitempty"`
 }
 
 // SnapshotList is read from one site and sent to another, with a Site.Ticket of that one.

@@ -122,6 +122,8 @@ func (m *Mirror) attach(ctx context.Context) (source, target *api.Site, err erro
 		return nil, nil, refusalError{fmt.Errorf("the source and the target are both cluster %s", source.ClusterID)}
 	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && target.Epoch > source.Epoch:
 		return nil, nil, m.fenceSource(ctx, source, target)
+	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && source.Role == api.RoleStandby && source.PeerID == target.ClusterID:
+		return nil, nil, newPromotedError(source, target)
 	case isFollowing && !target.NeedsMerge && (source.Role == api.RolePrimary || source.NeedsMerge): // A demoted source completes a planned switch.
 	case source.Role != api.RolePrimary:
 		return nil, nil, refusalError{fmt.Errorf("the source, cluster %s, is a standby: mirror its primary, or promote it", source.ClusterID)}

@@ -298,7 +298,7 @@ func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error)
 	case api.PhaseMergeTarget:
 		listed, nextPhase = s.Target, api.PhaseMergeSource
 	case api.PhaseMergeSource:
-		nextPhase = api.PhaseMerged
+		selected, nextPhase = laneDeletes, api.PhaseMerged
 	case api.PhaseTakedowns:
 		listed, selected, nextPhase, hasRoom = s.Target, laneNone, api.PhaseCopy, true
 	case api.PhaseCopy:

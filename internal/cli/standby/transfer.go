@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +56,8 @@ const (
 	laneCount
 	// laneNone starts no transfer.
 	laneNone = laneCount
+	// laneDeletes omits the videos that the sender has, which an earlier phase has merged.
+	laneDeletes = laneCount + 1
 )
 
 // transferPools keep a new small video from waiting for a large one, and either from waiting for a first copy.
@@ -105,8 +108,11 @@ func (s *session) applyVideos(ctx context.Context, ids []string, selected lane) 
 				earlier[index] = s.unapplied[id]
 			}
 			s.mutex.Unlock()
-			results, err := s.applyBatch(ctx, batch)
+			results, err := s.applyBatch(ctx, batch, selected == laneDeletes)
 			for index := 0; index < len(results) && err == nil; index++ {
+				if results[index] == nil {
+					continue
+				}
 				var hasRoom bool
 				hasRoom, err = s.recordResult(ctx, results[index], earlier[index], selected)
 				mutex.Lock()
@@ -135,8 +141,8 @@ func (s *session) readSnapshots(ctx context.Context, ids []string) (*api.Snapsho
 	return list, nil
 }
 
-// applyBatch returns one result for each of ids. None is superseded.
-func (s *session) applyBatch(ctx context.Context, ids []string) ([]*appliedSnapshot, error) {
+// applyBatch returns one result for each of ids. None is superseded. With omitsExisting, that of a video which the sender has is nil.
+func (s *session) applyBatch(ctx context.Context, ids []string, omitsExisting bool) ([]*appliedSnapshot, error) {
 	readAt := time.Now()
 	list, err := s.readSnapshots(ctx, ids)
 	if err != nil {
@@ -146,7 +152,9 @@ func (s *session) applyBatch(ctx context.Context, ids []string) ([]*appliedSnaps
 	request, byteCount := api.SnapshotList{Ticket: list.Ticket, IsMerge: list.IsMerge}, 0
 	for index, snapshot := range list.Snapshots {
 		applied := &appliedSnapshot{api.SnapshotResult{ID: snapshot.ID, Error: snapshot.Error}, api.SnapshotList{Snapshots: []api.Snapshot{snapshot}, Ticket: list.Ticket, IsMerge: list.IsMerge}, readAt}
-		if results = append(results, applied); snapshot.Error == "" {
+		if omitsExisting && snapshot.Exists {
+			results = append(results, nil)
+		} else if results = append(results, applied); snapshot.Error == "" {
 			request.Snapshots, unsent, byteCount = append(request.Snapshots, snapshot), append(unsent, applied), byteCount+len(snapshot.State)
 		}
 		if len(unsent) == 0 || index < len(ids)-1 && byteCount < maxBatchBytes {
@@ -165,11 +173,11 @@ func (s *session) applyBatch(ctx context.Context, ids []string) ([]*appliedSnaps
 		request.Snapshots, unsent, byteCount = nil, nil, 0
 	}
 	for index, applied := range results {
-		if applied.result.IsSuperseded { // The later snapshot may have been applied only in part.
+		if applied != nil && applied.result.IsSuperseded { // The later snapshot may have been applied only in part.
 			if !wait.Sleep(ctx, rand.N(checkpointInterval)) {
 				return nil, ctx.Err()
 			}
-			repeated, err := s.applyBatch(ctx, ids[index:index+1])
+			repeated, err := s.applyBatch(ctx, ids[index:index+1], omitsExisting)
 			if err != nil {
 				return nil, err
 			}
@@ -186,8 +194,8 @@ func (s *session) reportEffect(result api.SnapshotResult, outcome Outcome) {
 	if result.IsChanged {
 		s.OnResult(result.ID, outcome, "")
 	}
-	for _, conflict := range result.Conflicts {
-		s.OnResult(result.ID, OutcomeConflict, conflict)
+	if len(result.Conflicts) > 0 && result.MissingVersion == "" {
+		s.OnResult(result.ID, OutcomeConflict, strings.Join(result.Conflicts, ". "))
 	}
 }
 
@@ -214,7 +222,7 @@ func (s *session) recordResult(ctx context.Context, applied *appliedSnapshot, ea
 	case pending != nil:
 		pending.appliedSnapshot = applied
 	case applied.result.MissingVersion == "":
-	case selected == laneNone:
+	case selected >= laneCount:
 		return true, nil
 	case selected == laneLog && s.transferCounts[laneLog] >= maxPendingCount:
 		s.omissionCount++
@@ -264,7 +272,7 @@ var errIncomplete = errors.New("the video has changed during its transfer")
 // attemptTransfer returns nil if the receiver then lacks nothing of a snapshot that is at least as recent as applied, which may be nil.
 func (s *session) attemptTransfer(ctx context.Context, id string, selected lane, applied *appliedSnapshot) error {
 	if applied == nil {
-		results, err := s.applyBatch(ctx, []string{id})
+		results, err := s.applyBatch(ctx, []string{id}, false)
 		if err != nil {
 			return err
 		} else if applied = results[0]; applied.result.Error != "" {

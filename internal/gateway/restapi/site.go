@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/site"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 )
@@ -24,7 +25,7 @@ var unauditedPatterns = []string{"PUT /v1/mirror/progress", "POST /v1/mirror/sna
 
 func (s *Server) newSiteServer() *site.Server {
 	metrics := prometheus.WrapRegistererWithPrefix("vodstore_gateway_", s.Node.Metrics)
-	return &site.Server{Monitor: site.NewMonitor(s.Catalog, s.Node.Credentials.ClusterID, metrics), Videos: s.Videos, Secrets: s.Secrets}
+	return &site.Server{Monitor: site.NewMonitor(s.Catalog, s.Node.Credentials.ClusterID, metrics), Videos: s.Videos, GetSigningKeys: func() signing.Keys { return s.Secrets.Load().SigningKeys }}
 }
 
 func (s *Server) addSiteRoutes(mux *http.ServeMux) {

@@ -15,8 +15,8 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
-	"github.com/sovira/vodstore/internal/gateway/secrets"
 	"github.com/sovira/vodstore/internal/gateway/service"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
@@ -34,8 +34,8 @@ const (
 // Server has the handlers of /v1/site and /v1/mirror.
 type Server struct {
 	*Monitor
-	Videos  *service.Service
-	Secrets *secrets.Store
+	Videos         *service.Service
+	GetSigningKeys func() signing.Keys
 }
 
 // GetSite implements GET /v1/site.
@@ -56,7 +56,7 @@ func (s *Server) writeSite(writer http.ResponseWriter, request *http.Request, st
 		ClusterID: s.clusterID, Role: api.RolePrimary, Epoch: state.Epoch, Revision: state.Revision, PeerID: state.PeerID, Since: state.Since.UTC(),
 		NeedsMerge: state.NeedsMerge, Time: ticket.IssuedAt.UTC(), Ticket: []byte(schema.EncodeValue(ticket)),
 	}
-	for _, key := range s.Secrets.Load().SigningKeys {
+	for _, key := range s.GetSigningKeys() {
 		site.SigningKeys = append(site.SigningKeys, hex.EncodeToString(hmac.New(sha256.New, []byte(key)).Sum(nil)[:4]))
 	}
 	if withMirrors {

@@ -65,6 +65,10 @@ func decodeValue(encoded []byte, name string, value any) error {
 	return nil
 }
 
+func encodeSnapshot(snapshot *catalog.Snapshot) api.Snapshot {
+	return api.Snapshot{ID: snapshot.ID, State: encodeChecked(snapshot), Exists: snapshot.Current != nil}
+}
+
 // GetSnapshots implements GET /v1/mirror/snapshots. A video that cannot be read fails by itself.
 func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request) error {
 	ctx, ids := request.Context(), request.URL.Query()["id"]
@@ -81,14 +85,14 @@ func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request)
 	var lookups sync.WaitGroup
 	for index, id := range ids {
 		if position := slices.IndexFunc(batch, func(snapshot *catalog.Snapshot) bool { return snapshot.ID == id }); position >= 0 {
-			list.Snapshots[index].State = encodeChecked(batch[position])
+			list.Snapshots[index] = encodeSnapshot(batch[position])
 			continue
 		}
 		lookups.Go(func() {
 			if single, err := s.catalog.GetSnapshots(ctx, []string{id}); err != nil {
 				list.Snapshots[index].Error = err.Error()
 			} else {
-				list.Snapshots[index].State = encodeChecked(single[0])
+				list.Snapshots[index] = encodeSnapshot(single[0])
 			}
 		})
 	}

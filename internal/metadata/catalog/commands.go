@@ -249,7 +249,9 @@ func (s *storedState) addRecordWrites(prepared *change, next *videostate.State, 
 		key := schema.FormatVersionKey(schema.ReplacedPrefix, record.Reference())
 		if prepared.operations = append(prepared.operations, putRecord(record)); s.FindRetained(record.Version) != nil {
 			prepared.conditions = append(prepared.conditions, kv.HasRevision(key, s.records[record.Version].ModRevision))
-			prepared.operations = append(prepared.operations, clientv3.OpDelete(key))
+			if record == next.Current {
+				prepared.operations = append(prepared.operations, clientv3.OpDelete(key))
+			}
 		} else {
 			prepared.conditions = append(prepared.conditions, kv.HasRevision(key, 0))
 		}

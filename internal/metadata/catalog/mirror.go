@@ -26,6 +26,7 @@ var (
 	// ErrTicketExpired refuses a snapshot that may be older than one which the catalog has forgotten.
 	ErrTicketExpired = fmt.Errorf("%w: the mirror's ticket has expired", kv.ErrUnavailable)
 	errSuperseded    = errors.New("a later snapshot has been applied")
+	errMerged        = errors.New("the video has been merged")
 )
 
 // MirrorTicket is issued by the receiver of a snapshot before that is read.
@@ -49,6 +50,9 @@ type mirrorGuard struct {
 	State    UploadState
 	Deadline time.Time
 	Position [3]uint64
+	// IsMerged keeps a delayed merge from repeating restrictions that a client has ended since.
+	IsMerged  bool     `cbor:",omitempty"`
+	Conflicts []string `cbor:",omitempty"`
 }
 
 // MirrorRequest is one snapshot for ApplySnapshot.
@@ -142,6 +146,8 @@ func (c *Catalog) ApplySnapshot(ctx context.Context, request MirrorRequest) (res
 	m := &mirroring{Catalog: c, MirrorRequest: request, shard: c.getShard(id), id: id}
 	if err = c.runConfirmed(ctx, id, m.applySteps); errors.Is(err, errSuperseded) {
 		return MirrorResult{IsSuperseded: true}, nil
+	} else if errors.Is(err, errMerged) {
+		err = nil
 	}
 	return m.result, err
 }
@@ -154,8 +160,10 @@ type mirroring struct {
 	id     string
 	result MirrorResult
 	// The last step sets these.
-	state  *storedState
-	target *videostate.Snapshot
+	state    *storedState
+	target   *videostate.Snapshot
+	purged   []*video.Record // to be removed before the next step
+	isMerged bool
 }
 
 // applySteps changes the files' rules before the current version, and again after it, because only a video has them.
@@ -173,6 +181,8 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 			return next, err
 		}); err != nil {
 			return err
+		} else if _, err := m.purgeBatches(ctx, m.id, nil, divideIntoPurgeBatches(m.purged), removal{videostate.OperationPurge, m.needsNotices()}); err != nil {
+			return err
 		}
 	}
 	if needsFileStep || len(m.state.Retained) > 0 || !m.result.IsChanged && m.state.Current != nil {
@@ -181,9 +191,17 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 		}
 	}
 	m.result.IsCopyCommitted = m.Copy != nil && (m.state.FindRetained(m.Copy.Version) != nil || m.state.Current != nil && m.state.Current.Version == m.Copy.Version)
-	purged, err := m.purgeBatches(ctx, m.id, nil, divideIntoPurgeBatches(m.state.ListPurged(m.target)), removal{videostate.OperationPurge, m.needsNotices()})
-	m.result.IsChanged, m.result.Missing = m.result.IsChanged || len(purged) > 0, m.state.FindMissing(m.target)
-	return err
+	if m.result.Missing = m.state.FindMissing(m.target); !m.IsMerge || m.result.Missing != nil {
+		return nil
+	}
+	m.isMerged = true
+	return m.shard.update(ctx, func(ctx context.Context) (*change, error) {
+		guard, _, err := m.prepareGuard(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return m.addGuard(ctx, nil, guard), nil
+	})
 }
 
 // resolveTarget returns what the ID is to become. The caller's conditions must be from earlier reads.
@@ -222,23 +240,29 @@ func (m *mirroring) prepareGuard(ctx context.Context) (guard *change, site video
 	revision, err := m.shard.ReadValue(ctx, key, &stored)
 	guard = &change{conditions: []clientv3.Cmp{hasRole, kv.HasRevision(key, revision)}, isMirrored: true}
 	position := [3]uint64{uint64(m.Ticket.SiteRevision), m.Source.Incarnation, uint64(m.Source.Revision)}
-	if order := slices.Compare(position[:], stored.Position[:]); order < 0 {
+	if order := slices.Compare(position[:], stored.Position[:]); stored.IsMerged && stored.Position[0] == position[0] {
+		err, m.result.Conflicts = cmp.Or(err, errMerged), stored.Conflicts
+	} else if order < 0 {
 		err = cmp.Or(err, errSuperseded)
-	} else if order > 0 {
-		guard.operations = []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(mirrorGuard{UploadAborted, m.Now().Add(intentRetention), position}))}
+	} else if order > 0 || m.isMerged {
+		guard.operations = []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(mirrorGuard{UploadAborted, m.Now().Add(intentRetention), position, m.isMerged, m.result.Conflicts}))}
 	}
 	return guard, site, err
 }
 
-// addGuard returns nil if neither next, which may be nil, nor guard has an effect.
-func (m *mirroring) addGuard(next, guard *change) *change {
+// addGuard returns nil if neither next, which may be nil, nor guard has an effect. It logs a conflict, whose response may be lost.
+func (m *mirroring) addGuard(ctx context.Context, next, guard *change) *change {
 	if next == nil && len(guard.operations) == 0 {
 		return nil
 	} else if next == nil {
-		return guard
+		next = guard
+	} else {
+		next.conditions, next.operations = append(next.conditions, guard.conditions...), append(next.operations, guard.operations...)
+		next.isMirrored, m.result.IsChanged = true, true
 	}
-	next.conditions, next.operations = append(next.conditions, guard.conditions...), append(next.operations, guard.operations...)
-	next.isMirrored, m.result.IsChanged = true, true
+	if len(m.result.Conflicts) > 0 && (next != guard || m.isMerged) {
+		next.changes = append(next.changes, videostate.NewChange(m.id, videostate.OperationConflict, nil, getActor(ctx), m.Now()))
+	}
 	return next
 }
 
@@ -254,10 +278,14 @@ func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLas
 	} else if m.target, err = m.resolveTarget(ctx, site); err != nil {
 		return nil, false, err
 	}
+	if m.state, m.purged = state, state.ListPurged(m.target); len(m.purged) > 0 { // An undelete would serve them again.
+		m.result.IsChanged = true
+		return m.addGuard(ctx, nil, guard), false, nil
+	}
 	command := m.newCommand(ctx, videostate.Mirror{Source: m.target, Copy: m.Copy, RetainFor: m.RetainFor}, video.Precondition{})
 	applied, err := state.prepareCommand(command)
-	if m.state = state; err != nil || applied.change == nil {
-		return m.addGuard(nil, guard), true, err
+	if err != nil || applied.change == nil {
+		return m.addGuard(ctx, nil, guard), true, err
 	}
 	switch next = applied.change; {
 	case m.Copy != nil && state.records[m.Copy.Version] == nil && applied.FindSibling(m.Copy.Version) != nil && state.FindSibling(m.Copy.Version) == nil:
@@ -273,7 +301,7 @@ func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLas
 	if isLast = !m.IsMerge && len(state.records) == 0; isLast {
 		m.state = &storedState{State: applied.State}
 	}
-	return m.addGuard(next, guard), isLast, nil
+	return m.addGuard(ctx, next, guard), isLast, nil
 }
 
 // addCopy extends next by the commit of the upload. A first version gets public files only together with the deny list.
@@ -332,5 +360,5 @@ func (m *mirroring) prepareFileStep(ctx context.Context) (*change, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.addGuard(next, guard), nil
+	return m.addGuard(ctx, next, guard), nil
 }

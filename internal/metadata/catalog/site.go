@@ -101,6 +101,10 @@ func (c *Catalog) EditSite(ctx context.Context, edit func(*SiteState) error) (st
 func (c *Catalog) FenceShards(ctx context.Context) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 		return shard.update(ctx, func(ctx context.Context) (*change, error) {
+			opened, err := shard.ReadKeys(ctx, schema.ShardCountKey) // An empty replacement of the shard must stay empty.
+			if err != nil {
+				return nil, err
+			}
 			stored, revision, incarnation, err := shard.readSiteFence(ctx)
 			if err != nil {
 				return nil, err
@@ -110,7 +114,7 @@ func (c *Catalog) FenceShards(ctx context.Context) error {
 				return nil, err
 			}
 			return &change{
-				conditions: []clientv3.Cmp{kv.HasRevision(schema.SiteFenceKey, revision), clientv3.Compare(clientv3.ModRevision(schema.ShardCountKey), ">", 0)},
+				conditions: append(opened.AreUnchanged(schema.ShardCountKey), kv.HasRevision(schema.SiteFenceKey, revision)),
 				operations: []clientv3.Op{clientv3.OpPut(schema.SiteFenceKey, schema.EncodeValue(siteFence{state, incarnation}))},
 			}, nil
 		})

@@ -24,6 +24,8 @@ const (
 	OperationPurge  Operation = "purge"
 	OperationErase  Operation = "erase"
 	OperationExpire Operation = "expire"
+	// OperationConflict marks a video that two sites may have written around a promotion.
+	OperationConflict Operation = "conflict"
 	// OperationUnknown replaces an entry that cannot be decoded.
 	OperationUnknown Operation = "unknown"
 )
@@ -31,7 +33,7 @@ const (
 // AllOperations lists the values of Operation.
 var AllOperations = []Operation{
 	OperationUpload, OperationRollback, OperationAdopt, OperationAvailability, OperationPublicFiles,
-	OperationDelete, OperationUndelete, OperationPurge, OperationErase, OperationExpire, OperationUnknown,
+	OperationDelete, OperationUndelete, OperationPurge, OperationErase, OperationExpire, OperationConflict, OperationUnknown,
 }
 
 var (

@@ -105,7 +105,7 @@ func (a Mirror) apply(t *transition) error {
 // isDeleted reports whether the source has recorded the delete of current's video, or has another video with the ID.
 func (a Mirror) isDeleted(current *video.Record) bool {
 	if a.Source.Current == nil {
-		return schema.EncodeTime(current.CreatedAt) <= a.Source.DeletionOrder
+		return a.Source.DeletionOrder > 0 && schema.EncodeTime(current.FirstCreatedAt) <= a.Source.DeletionOrder
 	}
 	return !a.Source.Current.FirstCreatedAt.Equal(current.FirstCreatedAt) && !a.Source.Current.Version.IsSibling(current.Version)
 }
@@ -134,10 +134,33 @@ func (a Mirror) setCurrent(t *transition, operation Operation, successor video.R
 	successor.CreatedAt, successor.FirstCreatedAt, successor.SourceName, successor.Lifecycle = source.CreatedAt, source.FirstCreatedAt, source.SourceName, source.Lifecycle
 	successor.ExpiresAt, successor.Generation = time.Time{}, max(successor.Generation, source.GetCommitOrder())
 	successor.OrderAfter(&predecessor, time.Unix(0, 0))
+	for _, deleted := range t.Retained { // The source has undeleted this video, and replaced the version that was current.
+		if !deleted.Deletion.IsZero() && deleted.FirstCreatedAt.Equal(source.FirstCreatedAt) && deleted.Version != successor.Version && a.Source.FindVersion(deleted.Version) != nil {
+			replaced := *deleted
+			replaced.Deletion, replaced.Generation = video.Deletion{}, deleted.Generation+1
+			t.replaceRetained(replaced.Version, &replaced)
+		}
+	}
 	t.setCurrent(operation, &successor, a.RetainFor)
 }
 
-// ListPurged returns the replaced records that source has destroyed. The trash keeps its own.
+// ListPurged returns the retained records that source has destroyed while it kept their video. The trash keeps an erased video.
 func (s *State) ListPurged(source *Snapshot) []*video.Record {
-	return slices.DeleteFunc(slices.Clone(s.Retained), func(record *video.Record) bool { return s.IsTrashed(record) || !source.HasRemoved(record.Version) })
+	records := append(slices.Clip(s.Retained), s.Current)
+	isKept := func(firstCreatedAt time.Time) bool {
+		return source.Current != nil && source.Current.FirstCreatedAt.Equal(firstCreatedAt) || slices.ContainsFunc(records, func(other *video.Record) bool {
+			return other != nil && other.FirstCreatedAt.Equal(firstCreatedAt) && source.FindVersion(other.Version) != nil
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(s.Retained), func(record *video.Record) bool {
+		switch {
+		case !source.HasRemoved(record.Version):
+			return true
+		case !record.Deletion.IsZero():
+			return source.Current == nil || !source.Current.FirstCreatedAt.Equal(record.FirstCreatedAt)
+		case s.Current != nil && !s.IsTrashed(record):
+			return !isKept(s.Current.FirstCreatedAt)
+		}
+		return !isKept(record.FirstCreatedAt)
+	})
 }

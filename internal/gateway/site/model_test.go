@@ -1,0 +1,381 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/cli/standby"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+var scheduleCount = flag.Int("schedules", 6, "the number of seeded schedules")
+
+var (
+	videoIDs  = []string{"a", "b", "c", "d", "e", "f"}
+	filePaths = []string{"1.jpg", "2.jpg"}
+)
+
+// permissions names each thing of one ID that viewers can fetch: versions, their files, and the targets of links.
+type permissions map[string]bool
+
+// period is the permissions of the primary from the start of a write to the end of the next.
+type period struct {
+	permissions
+	endedAt time.Time // zero for the last
+}
+
+// simulation runs the real mirror between two catalogs, in virtual time.
+type simulation struct {
+	*testing.T
+	random           *lockedRandom
+	primary, standby *modelSite
+	mirrors          sync.WaitGroup
+	stopMirrors      context.CancelFunc
+
+	uploads   map[string][]*video.Record
+	timelines map[string][]*period
+	mutex     sync.Mutex
+	trace     []string
+}
+
+func (s *simulation) logStep(format string, arguments ...any) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.trace = append(s.trace, time.Now().Format("04:05.000 ")+fmt.Sprintf(format, arguments...))
+}
+
+// startMirrors replaces the running processes, whose requests may still arrive.
+func (s *simulation) startMirrors(processCount uint64) {
+	s.stopMirrors()
+	s.mirrors.Wait()
+	ctx, cancel := context.WithCancel(s.Context())
+	s.stopMirrors = cancel
+	for index := range processCount {
+		mirror := &standby.Mirror{
+			Source: s.primary.remote, Target: s.standby.remote, Parallel: 2, ShardIndex: index, ShardCount: processCount, Follows: true, OnWarning: func(string) {},
+			OnResult: func(id string, outcome standby.Outcome, reason string) {
+				s.logStep("mirror: %s %s %s", outcome, id, reason)
+			},
+		}
+		s.mirrors.Go(func() {
+			if _, err := mirror.Run(ctx); err != nil {
+				assert.ErrorContains(s, err, "has been promoted")
+			}
+		})
+	}
+}
+
+func (s *simulation) readPermissions(site *modelSite, id string) permissions {
+	ctx, allowed := s.Context(), permissions{}
+	state, err := s.primary.catalog.GetVideoState(ctx, id)
+	require.NoError(s, err)
+	if current := state.GetCurrent(); site == s.primary && current != nil && current.Availability.Allows(time.Now()) {
+		allowed["unmirrored"] = true
+		for _, filePath := range filePaths {
+			allowed["unmirrored/"+filePath] = state.DenyList == nil || !state.DenyList.NewMatcher().Hides(filePath)
+		}
+	}
+	for index, upload := range s.uploads[id] {
+		name := fmt.Sprint("v", index)
+		if !hasKnown(state, upload.Version) { // It was replaced before a promotion, without having been copied.
+			name = "unmirrored"
+		}
+		if placement, err := site.catalog.GetVersion(ctx, upload.Reference()); err == nil && placement.Availability.Allows(time.Now()) {
+			if !placement.FirstCreatedAt.Equal(upload.FirstCreatedAt) && !placement.ExpiresAt.IsZero() && site != s.primary { // A conflict has made it part of another video.
+				name = "unmirrored"
+			}
+			allowed[name] = true
+			if files, err := site.catalog.GetServedFiles(ctx, placement.Reference()); err == nil {
+				for _, filePath := range slices.DeleteFunc(slices.Clone(filePaths), func(filePath string) bool { return !files.Contains(filePath) }) {
+					allowed[name+"/"+filePath] = true
+				}
+			}
+		}
+		if current, err := site.catalog.GetVideoSince(ctx, id, upload.CreatedAt); err == nil && current.Availability.Allows(time.Now()) && (site == s.primary || !upload.CreatedAt.After(current.CreatedAt)) {
+			allowed[fmt.Sprint("link", index, " of video ", current.FirstCreatedAt.UnixNano())] = true
+		}
+	}
+	return allowed
+}
+
+// hasKnown reports whether state has a sibling of version, or the record of its removal.
+func hasKnown(state *catalog.VideoState, version video.Version) bool {
+	return slices.ContainsFunc(state.Versions, func(stored *catalog.VersionState) bool { return stored.Version.IsSibling(version) }) ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(state.RemovalOrders)), version.IsSibling)
+}
+
+// describeVideo returns all that must be equal on both sites once the mirror has caught up.
+func (s *simulation) describeVideo(site *modelSite, id string) string {
+	current, err := site.catalog.GetVideo(s.Context(), id)
+	if errors.Is(err, kv.ErrNotFound) {
+		return "absent"
+	}
+	require.NoError(s, err)
+	files, err := site.catalog.GetServedFiles(s.Context(), current.Reference())
+	require.NoError(s, err)
+	description := fmt.Sprintf("v%d %+v %t %t links", s.findUpload(&current.Record), current.Availability, files.Contains(filePaths[0]), files.Contains(filePaths[1]))
+	for index, upload := range s.uploads[id] {
+		if _, err := site.catalog.GetVideoSince(s.Context(), id, upload.CreatedAt); err == nil && !upload.CreatedAt.After(current.CreatedAt) {
+			description += fmt.Sprint(" ", index)
+		}
+	}
+	return description
+}
+
+func (s *simulation) findUpload(record *video.Record) int {
+	return slices.IndexFunc(s.uploads[record.ID], func(upload *video.Record) bool { return upload.Version == record.GetPublicVersion() })
+}
+
+// writeRandomly returns the name of the write, or "" if the video's state has refused it.
+func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) (string, error) {
+	ctx, store, kind := catalog.WithActor(s.Context(), video.Actor{TokenName: "client"}), site.catalog, kinds[s.random.drawIndex(len(kinds))]
+	_, retained, err := store.ListVersions(ctx, id)
+	require.NoError(s, err)
+	if retained = append(retained, *catalogtest.NewRecord(id, 1)); len(retained) > 1 {
+		retained[0] = retained[s.random.drawIndex(len(retained)-1)]
+	}
+	filePath := filePaths[s.random.drawIndex(len(filePaths))]
+	switch kind {
+	case "upload":
+		record := catalogtest.NewRecord(id, 1)
+		record.FragmentBytes = []int64{1000, 38 << 20}[s.random.drawIndex(2)]
+		if err = store.BeginUpload(ctx, record.Reference(), record.Homes[:]); err == nil {
+			_, err = store.CommitUploadWithOptions(ctx, record, catalog.CommitOptions{RetainReplacedFor: retention, PublicPatterns: filePaths[:s.random.drawIndex(3)]})
+		}
+		if err == nil {
+			s.uploads[id] = append(s.uploads[id], record)
+		}
+	case "delete":
+		err = store.DeleteVideo(ctx, id)
+	case "undelete":
+		_, err = store.UndeleteVideo(ctx, id, nil)
+	case "rollback":
+		_, _, err = store.RollBack(ctx, retained[0].Reference(), video.Precondition{}, retention)
+	case "purge":
+		_, err = store.PurgeRetainedVersions(ctx, id, new(retained[0].GetPublicVersion()), video.Precondition{})
+	case "withdraw", "release":
+		_, err = store.EditAvailability(ctx, id, video.Precondition{}, func(availability *video.Availability) error {
+			availability.IsWithdrawn = kind == "withdraw"
+			return nil
+		})
+	case "hide":
+		err = store.EditFiles(ctx, id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
+			return files.DenyList.Hide([]string{filePath}, false)
+		})
+		kind += " " + filePath
+	case "publish":
+		err = store.EditFiles(ctx, id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
+			for index := range files.Versions { // As the gateway does, it keeps the file hidden in the other versions.
+				files.Versions[index].Patterns = slices.DeleteFunc(files.Versions[index].Patterns, func(pattern string) bool { return pattern == filePath })
+			}
+			files.Versions[0].Patterns = append(files.Versions[0].Patterns, filePath)
+			_, err := files.DenyList.Publish([]string{filePath}, []string{filePath}, true)
+			return err
+		})
+	}
+	if s.logStep("%s: %s %s: %v; %s", site.clusterID, kind, id, err, s.describeVideo(site, id)); errors.Is(err, kv.ErrNotFound) || errors.Is(err, videostate.ErrIDInUse) {
+		return "", nil
+	}
+	return kind, err
+}
+
+var allWrites = strings.Fields("upload upload upload delete undelete rollback purge withdraw release release hide publish")
+
+// runWrites checks after each write what the standby serves, and sometimes that an awaited upload has arrived.
+func (s *simulation) runWrites(count int, processCount uint64) {
+	for range count {
+		id := videoIDs[s.random.drawIndex(len(videoIDs))]
+		kind, err := s.writeRandomly(s.primary, id, allWrites...)
+		require.NoError(s, err)
+		s.recordPermissions(id)
+		switch step := s.random.drawIndex(30); {
+		case step == 0:
+			s.startMirrors(processCount)
+		case step == 1:
+			s.standby.isCut.Store(!s.standby.isCut.Load())
+		case step < 8 && kind == "upload" && !s.standby.isCut.Load():
+			if s.primary.local.WaitUntilMirrored(s.Context(), id) == nil {
+				require.Equal(s, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "after the wait for video %s", id)
+			}
+		}
+		for range s.random.drawIndex(4) {
+			time.Sleep(s.random.drawDuration(500 * time.Millisecond))
+			s.checkStandby()
+		}
+	}
+	s.standby.isCut.Store(false)
+}
+
+func (s *simulation) recordPermissions(id string) {
+	if timeline := s.timelines[id]; len(timeline) > 0 {
+		timeline[len(timeline)-1].endedAt = time.Now()
+	}
+	s.timelines[id] = append(s.timelines[id], &period{permissions: s.readPermissions(s.primary, id)})
+}
+
+// checkStandby requires that it serves only what the primary has served since the start of its lease.
+func (s *simulation) checkStandby() {
+	site, err := s.standby.local.GetSite(s.Context(), true)
+	require.NoError(s, err)
+	currentAt := site.ServesUntil.Add(-DefaultLease)
+	for _, id := range videoIDs {
+		for name := range s.readPermissions(s.standby, id) {
+			wasAllowed := slices.ContainsFunc(s.timelines[id], func(past *period) bool {
+				return past.permissions[name] && (past.endedAt.IsZero() || !past.endedAt.Before(currentAt))
+			})
+			require.True(s, wasAllowed, "the standby serves %s of video %s, which the primary has not since %s", name, id, currentAt.Format("04:05.000"))
+		}
+	}
+}
+
+func (s *simulation) waitUntilCaughtUp() {
+	startedAt := time.Now()
+	for wait.Sleep(s.Context(), time.Second) {
+		site, err := s.standby.local.GetSite(s.Context(), true)
+		require.NoError(s, err)
+		state, err := s.standby.catalog.GetSite(s.Context())
+		require.NoError(s, err)
+		if findLatestTime(listIncoming(site.Mirrors, site.ClusterID, &state), func(progress *api.MirrorProgress) time.Time { return progress.CaughtUpAt }).After(startedAt) {
+			break
+		}
+		require.Less(s, time.Since(startedAt), 5*time.Minute, "the mirror has not caught up: %+v", site)
+	}
+	for _, id := range videoIDs {
+		require.Equal(s, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
+	}
+}
+
+// failOver promotes the standby behind a partition, writes on both sites, and fails back.
+func (s *simulation) failOver(processCount uint64) {
+	former, promoted := s.primary, s.standby
+	promoted.isCut.Store(true)
+	site, err := promoted.local.GetSite(s.Context(), false)
+	require.NoError(s, err)
+	_, err = promoted.local.PromoteSite(s.Context(), site.Revision)
+	require.NoError(s, err)
+	s.logStep("%s is promoted", promoted.clusterID)
+	writes := map[*modelSite]map[string][]string{former: {}, promoted: {}}
+	for range 10 {
+		writer, id := []*modelSite{former, promoted}[s.random.drawIndex(2)], videoIDs[s.random.drawIndex(len(videoIDs))]
+		time.Sleep(time.Millisecond + s.random.drawDuration(3*time.Second))
+		kind, err := s.writeRandomly(writer, id, slices.DeleteFunc(slices.Clone(allWrites), func(kind string) bool { return kind == "purge" })...)
+		require.NoError(s, err)
+		if kind != "" {
+			writes[writer][id] = append(writes[writer][id], kind)
+		}
+	}
+	before, currents := map[*modelSite]map[string]string{former: {}, promoted: {}}, []*video.Placement{}
+	for writer, descriptions := range before {
+		for _, id := range videoIDs {
+			if descriptions[id] = s.describeVideo(writer, id); descriptions[id] != "absent" {
+				current, _ := writer.catalog.GetVideo(s.Context(), id)
+				currents = append(currents, current)
+			}
+		}
+	}
+	promoted.isCut.Store(false)
+	s.mirrors.Wait()
+	time.Sleep(25 * time.Second) // The delayed requests arrive.
+	_, err = s.writeRandomly(former, videoIDs[0], "upload")
+	require.ErrorIs(s, err, catalog.ErrStandby)
+	for _, id := range videoIDs {
+		require.Equal(s, before[promoted][id], s.describeVideo(promoted, id), "the old mirror has changed video %s", id)
+	}
+
+	s.primary, s.standby = promoted, former
+	s.startMirrors(processCount)
+	time.Sleep(s.random.drawDuration(3 * time.Second))
+	s.startMirrors(processCount)
+	s.waitUntilCaughtUp()
+	for _, id := range videoIDs {
+		s.checkMerge(id, site.Time, before[former][id], before[promoted][id], writes[former][id], writes[promoted][id])
+		s.timelines[id] = nil
+		s.recordPermissions(id)
+	}
+	for _, current := range currents {
+		isStored := slices.ContainsFunc([]*modelSite{former, promoted}, func(site *modelSite) bool {
+			state, err := site.catalog.GetVideoState(s.Context(), current.ID)
+			require.NoError(s, err)
+			return hasKnown(state, current.Version)
+		})
+		require.True(s, isStored, "neither site has v%d of video %s", s.findUpload(&current.Record), current.ID)
+	}
+}
+
+// checkMerge takes the descriptions of a video before the failback, and the writes since the promotion.
+func (s *simulation) checkMerge(id string, promotedAt time.Time, former, promoted string, formerWrites, promotedWrites []string) {
+	merged := s.describeVideo(s.primary, id)
+	if len(promotedWrites) == 0 {
+		require.Equal(s, former, merged, "only the former primary has written video %s", id)
+	}
+	for _, writes := range [][]string{formerWrites, promotedWrites} {
+		if len(writes) == 0 || merged == "absent" {
+			continue
+		} else if filePath, isHide := strings.CutPrefix(writes[len(writes)-1], "hide "); isHide {
+			for name, isAllowed := range s.readPermissions(s.primary, id) {
+				require.False(s, isAllowed && strings.HasSuffix(name, filePath), "the merge has undone the hide of %s of video %s", name, id)
+			}
+		}
+	}
+	if lastWrite := append([]string{""}, promotedWrites...)[len(promotedWrites)]; lastWrite == "upload" {
+		require.Equal(s, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)
+	}
+	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })
+	if isChanged && strings.Fields(former)[0] != strings.Fields(merged)[0] && (former != "absent" || !slices.Contains(promotedWrites, "upload")) {
+		page, err := s.primary.catalog.ListChanges(s.Context(), "", changelog.Filter{ID: id, Since: promotedAt, Operations: []videostate.Operation{videostate.OperationConflict}}, 1)
+		require.NoError(s, err)
+		require.NotEmpty(s, page.Changes, "the merge has dropped a write of video %s without a report", id)
+	}
+}
+
+func TestSeededSchedulesWithFailovers(t *testing.T) {
+	for seed := range uint64(*scheduleCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				random, processCount := &lockedRandom{source: rand.New(rand.NewPCG(seed, 0))}, 1+seed%2
+				s := &simulation{
+					T: t, random: random, primary: startModelSite(t, "first", 2, random), standby: startModelSite(t, "second", 1, random), stopMirrors: func() {},
+					uploads: map[string][]*video.Record{}, timelines: map[string][]*period{},
+				}
+				defer func() {
+					s.stopMirrors()
+					if s.mirrors.Wait(); t.Failed() {
+						t.Log(strings.Join(s.trace, "\n"))
+					}
+				}()
+				s.runWrites(8, processCount)
+				s.startMirrors(processCount)
+				s.waitUntilCaughtUp()
+				s.primary.isFaulty.Store(true)
+				s.standby.isFaulty.Store(true)
+				for range 2 {
+					s.runWrites(40, processCount)
+					s.failOver(processCount)
+				}
+				s.runWrites(15, processCount)
+				s.waitUntilCaughtUp()
+			})
+		})
+	}
+}

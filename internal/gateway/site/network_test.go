@@ -1,0 +1,211 @@
+package site
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/service"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+const retention = 24 * time.Hour
+
+// lockedRandom is a seeded source for concurrent use.
+type lockedRandom struct {
+	mutex  sync.Mutex
+	source *rand.Rand
+}
+
+func (r *lockedRandom) drawIndex(count int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.source.IntN(count)
+}
+
+func (r *lockedRandom) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(r.drawIndex(int(limit/time.Microsecond))) * time.Microsecond
+}
+
+// modelSite is a catalog with the real handlers of a mirror, but without storage nodes: a version's bytes are its record.
+type modelSite struct {
+	*Server
+	mux *http.ServeMux
+	// local reaches it without faults, and remote through RoundTrip.
+	local, remote   *client.Client
+	random          *lockedRandom
+	isFaulty, isCut atomic.Bool
+	delayedRequests sync.WaitGroup
+	lifetime        context.Context //nolint:containedctx // It ends the delayed requests.
+}
+
+type directTransport struct{ http.Handler }
+
+func (d directTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	if request.Body == nil {
+		request.Body = http.NoBody
+	}
+	d.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+func startModelSite(t *testing.T, name string, shardCount int, random *lockedRandom) *modelSite {
+	store := memoryetcd.Start(t, shardCount).Connect()
+	store.SetTrashRetention(retention)
+	store.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error {
+		time.Sleep(random.drawDuration(20 * time.Millisecond))
+		return nil
+	})
+	videos := &service.Service{Config: service.Config{Uploader: &ingest.Uploader{RetainReplacedFor: retention}}}
+	s := &modelSite{mux: http.NewServeMux(), random: random, lifetime: t.Context()}
+	s.Server = &Server{Monitor: NewMonitor(store, name, prometheus.NewRegistry()), Videos: videos, GetSigningKeys: func() signing.Keys { return signing.Keys{"key"} }}
+	for pattern, handler := range map[string]httpio.HandlerFunc{
+		"GET /v1/site":          func(writer http.ResponseWriter, request *http.Request) error { return s.GetSite(writer, request, true) },
+		"POST /v1/site/promote": s.Promote, "POST /v1/site/demote": s.Demote, "PUT /v1/mirror/progress": s.PutProgress,
+		"GET /v1/mirror/snapshots": s.GetSnapshots, "POST /v1/mirror/snapshots": s.ApplySnapshots,
+		"GET /v1/videos/{id}/mirror": func(writer http.ResponseWriter, request *http.Request) error {
+			return s.GetMirrorState(writer, request, request.PathValue("id"))
+		},
+		"GET /v1/changes": s.listChanges, "GET /v1/videos": s.listVideos, "GET /v1/mirror/videos/{id}": s.sendRecord, "PUT /v1/mirror/videos/{id}": s.receiveRecord,
+	} {
+		s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := handler(writer, request); err != nil {
+				service.ToProblem(err).Write(writer)
+			}
+		})
+	}
+	connect := func(transport http.RoundTripper) *client.Client {
+		connection, err := client.New(client.Config{Gateways: []string{"http://" + name}, HTTPClient: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		return connection
+	}
+	s.local, s.remote = connect(directTransport{s.mux}), connect(s)
+	t.Cleanup(s.delayedRequests.Wait)
+	return s
+}
+
+var errLinkFault = errors.New("the link has failed")
+
+// RoundTrip loses requests and responses, and delivers some requests long after their sender has given up.
+func (s *modelSite) RoundTrip(request *http.Request) (*http.Response, error) {
+	body := []byte{}
+	if request.Body != nil {
+		var err error
+		if body, err = io.ReadAll(request.Body); err != nil {
+			return nil, err
+		}
+	}
+	deliver := func() (*http.Response, error) {
+		delivered := request.Clone(s.lifetime)
+		delivered.Body = io.NopCloser(bytes.NewReader(body))
+		return directTransport{s.mux}.RoundTrip(delivered)
+	}
+	fault := 100
+	if s.isFaulty.Load() {
+		fault = s.random.drawIndex(100)
+	}
+	if fault < 6 || s.isCut.Load() && request.Method != http.MethodGet {
+		s.delayedRequests.Go(func() {
+			for wait.Sleep(s.lifetime, s.random.drawDuration(20*time.Second)) && s.isCut.Load() {
+				continue
+			}
+			if response, err := deliver(); err == nil {
+				response.Body.Close()
+			}
+		})
+	}
+	if !wait.Sleep(request.Context(), s.random.drawDuration(80*time.Millisecond)) || fault < 4 || s.isCut.Load() {
+		return nil, errLinkFault
+	}
+	response, err := deliver()
+	if fault >= 6 && fault < 10 {
+		wait.Sleep(request.Context(), s.random.drawDuration(5*time.Second))
+	}
+	if !wait.Sleep(request.Context(), s.random.drawDuration(80*time.Millisecond)) || fault >= 10 && fault < 13 {
+		return nil, errLinkFault
+	}
+	return response, err
+}
+
+func (s *modelSite) listChanges(writer http.ResponseWriter, request *http.Request) error {
+	page, err := s.catalog.ListChanges(request.Context(), request.URL.Query().Get("after"), changelog.Filter{}, 3)
+	if err != nil {
+		return err
+	}
+	list := api.ChangeList{Cursor: page.Cursor, HasMore: page.HasMore}
+	for _, change := range page.Changes {
+		list.Changes = append(list.Changes, api.Change{ID: change.ID, Operation: string(change.Operation)})
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+func (s *modelSite) listVideos(writer http.ResponseWriter, request *http.Request) error {
+	limit, _ := strconv.Atoi(request.URL.Query().Get("limit"))
+	placements, err := s.catalog.ListVideos(request.Context(), request.URL.Query().Get("after"), "", limit)
+	if err != nil {
+		return err
+	}
+	var list api.VideoList
+	for _, placement := range placements {
+		list.Videos = append(list.Videos, api.Video{ID: placement.ID})
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+// sendRecord takes seconds for a large version.
+func (s *modelSite) sendRecord(writer http.ResponseWriter, request *http.Request) error {
+	version, _ := video.ParseVersion(request.URL.Query().Get("version"))
+	placement, err := s.catalog.GetVersion(request.Context(), video.Reference{ID: request.PathValue("id"), Version: version})
+	if err != nil {
+		return err
+	} else if placement.FragmentBytes > 1<<20 {
+		wait.Sleep(request.Context(), s.random.drawDuration(4*time.Second))
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, encodeChecked(placement.Record))
+}
+
+func (s *modelSite) receiveRecord(writer http.ResponseWriter, request *http.Request) error {
+	var encoded []byte
+	var source video.Record
+	var list api.SnapshotList
+	decoder := json.NewDecoder(request.Body)
+	if err := errors.Join(decoder.Decode(&encoded), decoder.Decode(&list)); err != nil {
+		return err
+	} else if err := decodeChecked(encoded, "record", &source); err != nil {
+		return err
+	}
+	sibling := catalogtest.NewRecord(source.ID, 1)
+	sibling.Version, sibling.Origin, sibling.CreatedAt, sibling.FragmentBytes = source.Version.NewSibling(), source.GetPublicVersion(), time.Time{}, source.FragmentBytes
+	if err := s.catalog.BeginUpload(request.Context(), sibling.Reference(), sibling.Homes[:]); err != nil {
+		return err
+	}
+	result, _, err := s.applySnapshot(request.Context(), &list, 0, sibling)
+	if err != nil {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, result)
+}
