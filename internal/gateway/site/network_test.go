@@ -86,7 +86,7 @@ func startModelSite(t *testing.T, name string, shardCount int, random *lockedRan
 	for pattern, handler := range map[string]httpio.HandlerFunc{
 		"GET /v1/site":          func(writer http.ResponseWriter, request *http.Request) error { return s.GetSite(writer, request, true) },
 		"POST /v1/site/promote": s.Promote, "POST /v1/site/demote": s.Demote, "PUT /v1/mirror/progress": s.PutProgress,
-		"GET /v1/mirror/snapshots": s.GetSnapshots, "POST /v1/mirror/snapshots": s.ApplySnapshots,
+		"GET /v1/mirror/snapshots": s.getSnapshots, "POST /v1/mirror/snapshots": s.ApplySnapshots,
 		"GET /v1/videos/{id}/mirror": func(writer http.ResponseWriter, request *http.Request) error {
 			return s.GetMirrorState(writer, request, request.PathValue("id"))
 		},
@@ -149,6 +149,22 @@ func (s *modelSite) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errLinkFault
 	}
 	return response, err
+}
+
+// getSnapshots fails for one video during a third of the time.
+func (s *modelSite) getSnapshots(writer http.ResponseWriter, request *http.Request) error {
+	recorder, list := httptest.NewRecorder(), api.SnapshotList{}
+	if err := s.GetSnapshots(recorder, request); err != nil {
+		return err
+	} else if err := json.Unmarshal(recorder.Body.Bytes(), &list); err != nil {
+		return err
+	}
+	for index, snapshot := range list.Snapshots {
+		if s.isFaulty.Load() && snapshot.ID == videoIDs[1] && time.Now().Second()%15 < 5 {
+			list.Snapshots[index] = api.Snapshot{ID: snapshot.ID, Error: "the video is unavailable"}
+		}
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, list)
 }
 
 func (s *modelSite) listChanges(writer http.ResponseWriter, request *http.Request) error {
