@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/secrets"
 	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/gateway/site"
+	"github.com/sovira/vodstore/internal/gateway/staging"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -21,6 +22,7 @@ type Server struct {
 	Node      *node.Node
 	Catalog   *catalog.Catalog
 	Videos    *service.Service
+	Staging   *staging.Store
 	Admin     *adminapi.Server
 	Secrets   *secrets.Store
 	Responder *httpio.Responder
