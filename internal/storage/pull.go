@@ -79,7 +79,6 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest,
 		return err
 	}
 	source.limitRate(request.BytesPerSecond)
-	source.limitRate(request.BytesPerSecond)
 	pipeline, err := s.openPipeline(ctx, source.identity, source.offsets[len(source.offsets)-1]-source.offsets[0]+int64(len(source.manifest)), request.PreferredDisk, job)
 	if err != nil {
 		return err
