@@ -237,3 +237,9 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+func (s *site) killAll() {
+	for _, process := range s.Processes {
+		s.Kill(process.Name)
+	}
+}
