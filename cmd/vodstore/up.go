@@ -29,7 +29,7 @@ var (
 	// assignedVariables are overridden by flags. Other commands use some of them, so they may be set.
 	assignedVariables = []string{"VODSTORE_NAME", "VODSTORE_CREDENTIALS", "VODSTORE_LISTEN", "VODSTORE_HTTP_LISTEN", "VODSTORE_DATA_DIR", "VODSTORE_SPOOL_DIR"}
 	// unsupportedVariables would keep the cluster from becoming ready.
-	unsupportedVariables = []string{"VODSTORE_ADVERTISE", "VODSTORE_METRICS_LISTEN", "VODSTORE_FLASH_DIR", "VODSTORE_TLS_CERTIFICATE", "VODSTORE_TLS_KEY"}
+	unsupportedVariables = []string{"VODSTORE_ADVERTISE", "VODSTORE_METRICS_LISTEN", "VODSTORE_S3_LISTEN", "VODSTORE_FLASH_DIR", "VODSTORE_TLS_CERTIFICATE", "VODSTORE_TLS_KEY"}
 )
 
 type upCommand struct {
@@ -45,6 +45,7 @@ type upCommand struct {
 	TrashRetention    *time.Duration `help:"How long a delete can be undone; 0 frees the space at once (default: 168h)."`
 	AllowInjection    bool           `help:"Allow injected service times."`
 	Policy            string         `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
+	S3                bool           `name:"s3" help:"Give each gateway an S3 endpoint."`
 	Demo              bool           `help:"Upload a demonstration clip and print the URL at which it plays."`
 }
 
@@ -97,6 +98,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		FlashBytes:        int64(c.FlashBytes),
 		StorageCacheBytes: &storageCacheBytes,
 		AllowInjection:    c.AllowInjection,
+		ServesS3:          c.S3,
 		Policy:            c.Policy,
 		ExtraFlags:        extraFlags,
 	})
@@ -117,6 +119,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 		}
 		fmt.Printf("  Watch:    %s/watch#%s\n", started.Gateways[0], playbackPath)
 		fmt.Printf("  HLS:      %s%s\n", started.Gateways[0], playbackPath)
+	}
+	if c.S3 {
+		fmt.Printf("  S3:       %s\n", started.S3Endpoints[0])
 	}
 	fmt.Printf("  Console:  %s/#token=%s\n", started.Gateways[0], started.Token)
 	<-ctx.Done()

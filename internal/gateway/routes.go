@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rs/cors"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/gateway/console"
 	"github.com/sovira/vodstore/internal/gateway/descriptors"
@@ -21,10 +22,18 @@ import (
 const tusHeaders = "Location, Upload-Offset, Upload-Length, Upload-Metadata, Upload-Expires, Tus-Resumable, Tus-Version, Tus-Extension, Tus-Max-Size"
 
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {
+	g.rest.Staging = g.newStagingStore(ctx)
 	handler, err := g.newHandler(ctx)
 	if err != nil {
 		return err
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return g.serveS3(ctx, g.rest.Staging) })
+	group.Go(func() error { return g.serveHTTP(ctx, listener, handler) })
+	return group.Wait()
+}
+
+func (g *gateway) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := g.node.NewHTTPServer(response.AddDeadlines(handler))
 	// The deadline of a stream has no effect while its connection is blocked.
 	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: time.Minute}
@@ -34,11 +43,13 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 		if g.config.TLSCertificate == "" {
 			return server.Serve(listener)
 		}
-		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &g.secrets.Load().Certificate, nil
-		}}
+		server.TLSConfig = g.newTLSConfig()
 		return server.ServeTLS(listener, "", "")
 	})
+}
+
+func (g *gateway) newTLSConfig() *tls.Config {
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &g.secrets.Load().Certificate, nil }}
 }
 
 func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {

@@ -69,7 +69,6 @@ func (v *view) planCompaction(now time.Time) compaction {
 			planned.isReferenced[source.Version] = true
 		}
 	}
-	// A snapshot of a deleted video is kept for an undelete only while the directory has other content.
 	planned.isEmpty = !v.isCommitted() && v.isEmpty() && len(v.Uploads) == 0 && !slices.ContainsFunc(v.Snapshots, func(candidate *snapshot) bool {
 		return !candidate.IsReleased && now.Sub(candidate.PreparedAt) < maxCommitDelay
 	})
@@ -82,6 +81,12 @@ func (s *Store) compact(ctx context.Context, d directory) error {
 	planned, err := readView(ctx, s, d, func(v *view) compaction { return v.planCompaction(s.getTime()) })
 	if err != nil {
 		return err
+	}
+	for _, kept := range planned.checkpoint.Snapshots { // An undelete or a rollback makes its objects visible again.
+		if planned.isEmpty && d.videoID != "" {
+			_, err := s.Videos.Catalog.GetStoredVersion(ctx, video.Reference{ID: d.videoID, Version: kept.Version})
+			planned.isEmpty = errors.Is(err, kv.ErrNotFound)
+		}
 	}
 	records, erased, err := s.listPacks(ctx, id)
 	if err != nil {

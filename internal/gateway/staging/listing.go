@@ -85,7 +85,12 @@ func (s *Store) listEntries(ctx context.Context, bucketName string, query Query,
 		group, ctx := errgroup.WithContext(ctx)
 		for index, d := range directories {
 			group.Go(func() (err error) {
-				results[index], err = readView(ctx, s, d, func(v *view) []entry { return query.groupObjects(list(v)) })
+				results[index], err = readView(ctx, s, d, func(v *view) []entry {
+					if len(v.Snapshots) > 0 && !v.isCommitted() && len(v.Staged)+len(v.Uploads) == 0 {
+						s.scheduleCompaction(d) // Nothing else tells that the video has left the trash.
+					}
+					return query.groupObjects(list(v))
+				})
 				return err
 			})
 		}
