@@ -85,7 +85,7 @@ func (p *Planner) updateCommitments() {
 	var playing model.Traffic
 	for _, part := range parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part model.Traffic) {
 		for _, state := range states {
-			part.Add(state.playing, 1)
+			part.Add(state.playing, float32(state.getWeight()))
 		}
 		return part
 	}) {
@@ -122,11 +122,12 @@ func (p *Planner) updateCommitments() {
 			starting := originShare*state.startingRate + state.waitingRate
 			state.present = commitment{load: min(loadScale, watchedShare)*load + starting*presentCost, cost: originShare * presentCost}
 			state.steadyState = commitment{load: (requestScale*requests + starting) * steadyStateCost, cost: originShare * max(presentCost, steadyStateCost)}
-			part.requestRate += requestScale*requests + starting
-			part.viewerCount += (requestScale*requests + starting) / state.estimateViewerRate()
-			part.presentLoad += state.present.load
-			part.steadyStateLoad += state.steadyState.load
-			part.offeredLoad += state.getOfferedRate() * state.steadyState.cost
+			weight := state.getWeight()
+			part.requestRate += weight * (requestScale*requests + starting)
+			part.viewerCount += weight * (requestScale*requests + starting) / state.estimateViewerRate()
+			part.presentLoad += weight * state.present.load
+			part.steadyStateLoad += weight * state.steadyState.load
+			part.offeredLoad += weight * state.getOfferedRate() * state.steadyState.cost
 		}
 		return part
 	})

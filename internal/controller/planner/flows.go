@@ -36,7 +36,7 @@ func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimi
 	parts := parallel.MapChunks(p.videos.states, func(firstIndex int, states []*videoState) (part flowPart) {
 		part.flows = p.flowBuffer[firstIndex : firstIndex : firstIndex+len(states)]
 		for index, state := range states {
-			rate := state.present.load + readWeight*state.readRate
+			rate := state.getWeight() * (state.present.load + readWeight*state.readRate)
 			switch {
 			case state.placement == nil || !p.fleet.containsPlacement(state.placement):
 				part.unplacedRate += rate

@@ -155,7 +155,7 @@ func (p *Planner) isLoadingInheritedPlacements() bool {
 	var unplacedLoad float64
 	for _, state := range p.videos.states {
 		if state.placement == nil && state.recentStarts == 0 {
-			unplacedLoad += state.present.load
+			unplacedLoad += state.getWeight() * state.present.load
 		}
 	}
 	return unplacedLoad > maxUnplacedShare*p.totals.presentLoad

@@ -22,8 +22,7 @@ const (
 )
 
 const (
-	// maxActiveVideos allows for about 3 million viewers of different videos, in 8 GB.
-	maxActiveVideos = 1 << 22
+	maxActiveVideos = 1 << 20
 	// reportTimeout is the silence after which a gateway is assumed to be lost.
 	reportTimeout = 3500 * time.Millisecond
 	// minimumRate is the slow rate under which a video is inactive: about 100 s after one read.
@@ -40,6 +39,8 @@ type videoState struct {
 	reference   video.Reference
 	placement   *video.Placement // nil until the controller supplies it
 	requestedAt time.Time
+	// otherVideoCount is getWeight minus 1.
+	otherVideoCount float64
 	// playing, startingRate and waitingRate are the sums of the gateways' latest reports.
 	playing                   model.Traffic
 	startingRate, waitingRate float64
@@ -90,7 +91,7 @@ func (s *videoState) getHistory() *videoHistory {
 type receivedReport struct {
 	model.Demand
 	receivedAt time.Time
-	states     []*videoState // of each of Videos; nil if the table was full
+	states     []*videoState // of each of Videos; nil if the video is not tracked
 }
 
 // videoTable holds the active videos.
@@ -98,6 +99,7 @@ type videoTable struct {
 	states         []*videoState
 	byVersion      map[video.Version]*videoState
 	premiereStates []*videoState
+	sample         videoSample
 	// lastReports holds the latest report of each gateway.
 	lastReports   []receivedReport
 	viewers       viewerProfile
@@ -154,7 +156,7 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 	inactive := parallel.Filter(t.states, func(state *videoState) bool {
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
 		isActive := hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.waitingRate+state.offeredRate+state.recentStarts/slowTimeConstantSeconds >= minimumRate
-		return !isActive
+		return !t.sample.updateWeight(state) || !isActive
 	})
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool { // inactive has the same order.
 		if len(inactive) == 0 || state != inactive[0] {
@@ -166,7 +168,7 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 	})
 }
 
-// findStates adds the videos of the reports that the table lacks.
+// findStates adds the videos of the reports that the table lacks and should track.
 func (t *videoTable) findStates(input Input) []receivedReport {
 	reports, entries := make([]receivedReport, len(input.Demand)), []*model.VideoDemand(nil)
 	for _, report := range input.Demand {
@@ -181,8 +183,15 @@ func (t *videoTable) findStates(input Input) []receivedReport {
 		}
 		return
 	})
+	// A new leader knows only that each entry may be of another video.
+	videoCount := len(t.states)
+	if t.age <= reportTimeout.Seconds() {
+		videoCount = max(videoCount, int((1-t.sample.omittedShare)*float64(len(entries))))
+	}
+	t.sample.resize(videoCount)
+	isSelected := t.sample.newSelector(entries, states)
 	for index, state := range states {
-		if state == nil {
+		if state == nil && isSelected(entries[index]) {
 			states[index] = t.add(entries[index].Reference)
 		}
 	}
@@ -236,7 +245,7 @@ func (t *videoTable) averageCounts(reports []receivedReport, elapsed float64, un
 	t.settledRequestRate *= 1 - settledGain
 	requestRate := sum(parallel.MapChunks(t.states, func(_ int, states []*videoState) (requestRate float64) {
 		for _, state := range states {
-			requestRate += float64(state.playing.Requests)
+			requestRate += state.getWeight() * float64(state.playing.Requests)
 			state.playing, state.startingRate, state.waitingRate = model.Traffic{}, 0, 0
 			state.readRate *= 1 - gain
 			state.admittedRate *= 1 - gain
@@ -264,12 +273,12 @@ func (t *videoTable) averageCounts(reports []receivedReport, elapsed float64, un
 		weight := gain / seconds
 		for i, state := range report.states {
 			reported := &report.Videos[i]
-			if state == nil {
-				continue
-			}
 			reads := unit.countReads(reported.Delivered)
 			t.readRate += weight * reads
 			t.requestRate += weight * float64(reported.Delivered.Requests)
+			if state == nil {
+				continue
+			}
 			state.readRate += weight * reads
 			state.slowRate += slowGain / seconds * reads
 			state.admittedRate += weight * float64(reported.AdmittedRate)
