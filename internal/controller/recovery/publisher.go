@@ -129,8 +129,9 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring, fallbackRing
 	p.pacer.Start(loop.Progress{})
 	sender, keyCount := &markerSender{fleet: p.Fleet, timeout: callTimeout}, 0
 	defer func() { p.pacer.Finish(keyCount, len(needsRoster)+len(needsMarkers)) }()
+	sendRoster := newRosterSender(ctx, p.Fleet, p.roster)
 	rosterFailures := forEachNode(needsRoster, func(id video.NodeID, _ uint64) error {
-		return sendRoster(ctx, p.Fleet, id, p.roster, needsMarkers[id] != witnessState{})
+		return sendRoster(id, needsMarkers[id] != witnessState{})
 	})
 	for id, session := range needsRoster {
 		if rosterFailures[id] == nil {
@@ -161,7 +162,7 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring, fallbackRing
 		if err := sender.failures[id]; err != nil {
 			return err
 		}
-		return sendRoster(ctx, p.Fleet, id, p.roster, false)
+		return sendRoster(id, false)
 	})
 	for id, state := range needsMarkers {
 		setEntry(&p.isUnwritable, id, failures[id] != nil)

@@ -290,8 +290,9 @@ func (c *coverage) newRoster(discardedLogs cluster.DiscardedLogs, rebuiltIncarna
 
 // sendRosters tolerates the lack of a quorum if too few nodes remain, or if later rebuilds need not ignore any log.
 func (r *Rebuilder) sendRosters(ctx context.Context, covered *coverage, roster cluster.Roster) (hasQuorum bool, err error) {
+	sendRoster := newRosterSender(ctx, r.Fleet, roster)
 	failures := forEachNode(covered.surveys, func(id video.NodeID, _ *nodeSurvey) error {
-		return sendRoster(ctx, r.Fleet, id, roster, id <= covered.lastNodeID) // A node that no roster has listed has lost none.
+		return sendRoster(id, id <= covered.lastNodeID) // A node that no roster has listed has lost none.
 	})
 	err = checkQuorum(slices.Collect(maps.Keys(covered.surveys)), failures)
 	if err != nil && len(failures) > 0 && len(roster.DiscardedLogs)+len(covered.lost) > 0 {

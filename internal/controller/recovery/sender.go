@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
@@ -67,8 +69,14 @@ func checkQuorum(targets []video.NodeID, failures map[video.NodeID]error) error 
 	return errors.Join(fmt.Errorf("stored on %d storage nodes, expected at least %d", storedCount, markers.MaxUnreadNodes+1), cause)
 }
 
-func sendRoster(ctx context.Context, fleet *health.Fleet, id video.NodeID, roster cluster.Roster, awaitsMarkers bool) error {
-	roster.AwaitsMarkers = awaitsMarkers
-	_, err := health.Call(ctx, fleet, id, callTimeout, control.WriteRoster, &roster)
-	return err
+// newRosterSender returns a function that sends roster to one node. All nodes share its encodings.
+func newRosterSender(ctx context.Context, fleet *health.Fleet, roster cluster.Roster) func(id video.NodeID, awaitsMarkers bool) error {
+	encoded := map[bool]*cbor.RawMessage{}
+	for _, roster.AwaitsMarkers = range []bool{false, true} {
+		encoded[roster.AwaitsMarkers] = control.EncodeRoster(roster)
+	}
+	return func(id video.NodeID, awaitsMarkers bool) error {
+		_, err := health.Call(ctx, fleet, id, callTimeout, control.WriteEncodedRoster, encoded[awaitsMarkers])
+		return err
+	}
 }
