@@ -179,3 +179,19 @@ func (f *exportFixture) testFollow() {
 	f.upload("followed", generateClip(5), client.UploadOptions{})
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) { require.NotEmpty(t, f.listKeys("records/followed")) }, waitTimeout, pollInterval)
 }
+
+func TestTakedownsReachTheRecordsOfDeletedAndUncopiedVideos(t *testing.T) {
+	t.Parallel()
+	f := startExportFixture(t)
+	f.upload("deleted", generateClip(1), client.UploadOptions{})
+	f.upload("replaced", generateClip(2), client.UploadOptions{})
+	f.mirror("2 copied")
+	f.upload("replaced", generateClip(3), client.UploadOptions{})
+	f.source.requireSuccess(t, "withdraw", "deleted", "replaced")
+	f.source.requireSuccess(t, "delete", "deleted")
+	f.refusedName.Store("/video.mp4")
+	f.run(f.source, 1, "1 deleted, 1 failed", "mirror", "--to=s3://archive/site")
+	f.refusedName.Store("")
+	f.run(f.target, 0, "2 copied", "import", "s3://archive/site", "--reimport")
+	require.Equal(t, "deleted: withdrawn\nreplaced: withdrawn\n", f.target.requireSuccess(t, "availability", "deleted")+f.target.requireSuccess(t, "availability", "replaced"))
+}

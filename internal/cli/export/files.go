@@ -56,7 +56,7 @@ func listArchiveFiles(source *io.SectionReader) ([]sourceFile, error) {
 	for reader := tar.NewReader(source); ; {
 		header, err := reader.Next()
 		if err == io.EOF {
-			return files, nil
+			return slices.DeleteFunc(files, func(file sourceFile) bool { return hasParentIn(file.Path, isUsed) }), nil
 		} else if err != nil {
 			return nil, fmt.Errorf("read the source's archive: %w", err)
 		}
@@ -67,6 +67,12 @@ func listArchiveFiles(source *io.SectionReader) ([]sourceFile, error) {
 			files, isUsed[name] = append(files, sourceFile{name, offset, header.Size}), true
 		}
 	}
+}
+
+// hasParentIn reports whether filePath is below a file, which MinIO refuses.
+func hasParentIn(filePath string, isFile map[string]bool) bool {
+	parent := path.Dir(filePath)
+	return parent != "." && (isFile[parent] || hasParentIn(parent, isFile))
 }
 
 // listGaps returns the ranges of the source that are in no file.

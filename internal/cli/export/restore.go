@@ -71,6 +71,7 @@ func (r *Restore) Run(ctx context.Context) error {
 // restoreVideo changes no setting of a video that has the content already, unless its restore was interrupted.
 func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, error) {
 	stored, err := r.Client.GetVideo(ctx, exported.ID)
+	exported.IsWithdrawn = exported.IsWithdrawn || !exported.DeletedAt.IsZero() // The record may lack the takedowns that preceded the delete.
 	precondition := client.Precondition{IfAbsent: true, IfNotDeleted: !r.IncludesDeleted}
 	switch {
 	case err != nil && !client.HasStatus(err, http.StatusNotFound):

@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // outcome is what a command has done for one video.
@@ -56,11 +58,33 @@ func (e *exporter) exportCurrentVersion(ctx context.Context, id string) (outcome
 	}
 	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings)}
 	if previous == nil || previous.Directory != next.Directory || !previous.DeletedAt.IsZero() {
+		if err := e.restrictRecord(ctx, previous, settings); err != nil {
+			return outcomeFailed, err
+		}
 		return outcomeCopied, e.copyVideo(ctx, next, previous)
 	} else if next.Files = previous.Files; reflect.DeepEqual(next, previous) {
 		return outcomeUnchanged, nil
 	}
 	return outcomeUpdated, e.archive.writeJSON(ctx, formatRecordName(id), next)
+}
+
+// restrictRecord applies the takedowns of a new version to previous, which may be nil, because the copy may take long or fail.
+func (e *exporter) restrictRecord(ctx context.Context, previous *record, settings *api.VideoSettings) error {
+	if previous == nil {
+		return nil
+	}
+	restricted := *previous
+	availability := video.Availability{Period: video.Period(previous.Period), IsWithdrawn: previous.IsWithdrawn}.Intersect(video.Availability{Period: video.Period(settings.Period), IsWithdrawn: settings.IsWithdrawn})
+	if restricted.Period, restricted.IsWithdrawn = api.Period(availability.Period), availability.IsWithdrawn; !availability.Until.IsZero() && !availability.Until.After(availability.From) {
+		restricted.Period, restricted.IsWithdrawn = settings.Period, true
+	}
+	if slices.ContainsFunc(settings.HiddenPatterns, func(pattern string) bool { return !slices.Contains(previous.HiddenPatterns, pattern) }) {
+		restricted.PublicPatterns = nil // Only the cluster knows which of its files they hide.
+	}
+	if reflect.DeepEqual(&restricted, previous) {
+		return nil
+	}
+	return e.archive.writeJSON(ctx, formatRecordName(previous.ID), &restricted)
 }
 
 // copyVideo leaves an expiry for each directory that no record may name after a crash. previous may be nil.
