@@ -106,6 +106,67 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Purge"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/buckets:
+    get:
+      operationId: listBuckets
+      summary: List the buckets of the S3 endpoint
+      responses:
+        "200":
+          description: All buckets, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BucketList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/buckets/{bucket}:
+    parameters: [{$ref: "#/components/parameters/Bucket"}]
+    put:
+      operationId: putBucket
+      summary: Create a bucket or change its quota; 409 if it has other rules
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BucketSettings"}}}
+      responses:
+        "200":
+          description: The bucket.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Bucket"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteBucket
+      summary: Delete a bucket; 409 while it has objects
+      responses:
+        "204": {description: Deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/buckets/{bucket}/staged:
+    parameters: [{$ref: "#/components/parameters/Bucket"}]
+    get:
+      operationId: listStaged
+      summary: List the prefixes with uncommitted changes
+      responses:
+        "200":
+          description: All such prefixes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StagedPrefixList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: discardStaged
+      summary: Destroy the uncommitted changes and multipart uploads of a prefix
+      parameters:
+        - {name: prefix, in: query, required: true, description: Empty for the keys that match no rule., schema: {type: string}, allowEmptyValue: true}
+      responses:
+        "204": {description: Discarded.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/buckets/{bucket}/commit:
+    parameters: [{$ref: "#/components/parameters/Bucket"}]
+    post:
+      operationId: commitPrefix
+      summary: Make the objects under a prefix the current version of their video; idempotent
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CommitRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/changes:
     get:
       operationId: listChanges
@@ -886,6 +947,7 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    Bucket: {name: bucket, in: path, required: true, schema: {type: string}}
     VideoID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
     Version: {name: version, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
     TrackStream: {name: stream, in: query, description: "The track of a file that has several, such as audio:0 or subtitles:1.", schema: {type: string}}
@@ -1025,6 +1087,43 @@ components:
         deleted_by: {type: string, description: The name of the API token.}
         address: {type: string}
         expires_at: {type: string, format: date-time, description: When it is erased.}
+    BucketSettings:
+      type: object
+      properties:
+        rules: {type: array, items: {type: string}, description: "Such as vod/{id}/ or files/{id}.mp4. Without any, {id}/ and {id}.mp4 apply, and other keys are accepted too."}
+        max_staged_bytes: {type: integer, format: int64, description: Bounds the uncommitted objects; 10 TiB by default.}
+    Bucket:
+      type: object
+      properties:
+        name: {type: string}
+        rules: {type: array, items: {type: string}}
+        max_staged_bytes: {type: integer, format: int64}
+        created_at: {type: string, format: date-time}
+    BucketList:
+      type: object
+      properties:
+        buckets: {type: array, items: {$ref: "#/components/schemas/Bucket"}}
+    StagedPrefixList:
+      type: object
+      properties:
+        prefixes:
+          type: array
+          items:
+            type: object
+            properties:
+              prefix: {type: string, description: Empty for the keys that match no rule.}
+              video_id: {type: string}
+              change_count: {type: integer, description: Written and deleted keys.}
+              upload_count: {type: integer, description: Incomplete multipart uploads.}
+              size: {type: integer, format: int64}
+              last_written_at: {type: string, format: date-time}
+    CommitRequest:
+      type: object
+      required: [prefix]
+      properties:
+        prefix: {type: string}
+        entry: {type: string, description: As for an upload.}
+        public: {type: array, items: {type: string}, description: "As for an upload. By default, the video keeps its patterns."}
     TrashList:
       type: object
       required: [videos, retention_seconds]

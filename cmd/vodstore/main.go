@@ -48,6 +48,9 @@ type commandLine struct {
 	Premiere  cli.PremiereCommand  `cmd:"" group:"Videos" help:"Announce or cancel a peak of demand for a video."`
 	Premieres cli.PremieresCommand `cmd:"" group:"Videos" help:"List the announced peaks of demand."`
 
+	Bucket cli.BucketCommand `cmd:"" group:"Videos" help:"Manage the buckets of the S3 endpoint."`
+	Commit cli.CommitCommand `cmd:"" group:"Videos" help:"Make the objects under a prefix of the S3 endpoint a video."`
+
 	Availability cli.AvailabilityCommand `cmd:"" group:"Videos" help:"Show or set the period in which viewers can play videos."`
 	Withdraw     cli.WithdrawCommand     `cmd:"" group:"Videos" help:"Stop all playback of videos, without deleting them."`
 	Publish      cli.PublishCommand      `cmd:"" group:"Videos" help:"Let viewers play withdrawn, scheduled or expired videos now."`

@@ -56,7 +56,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
-		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.Site{}, api.SnapshotResultList{},
+		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.BucketList{}, api.StagedPrefixList{}, api.CommitRequest{}, api.Site{}, api.SnapshotResultList{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -84,7 +84,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 		}
 	}
 	uncalled := maps.Clone(routes)
-	parameters := map[string]string{"id": "openapi", "name": "storage-1", "zone": "absent"}
+	parameters := map[string]string{"id": "openapi", "name": "storage-1", "zone": "absent", "bucket": "openapi"}
 	call := func(operationID string, expectedStatus int, query, body string, headerPairs ...string) httpResult {
 		route := routes[operationID]
 		delete(uncalled, operationID)
@@ -172,6 +172,12 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("undrainNode", http.StatusNoContent, "", "")
 	call("deleteVideo", http.StatusNoContent, "", "")
 	call("getVideo", http.StatusNotFound, "", "")
+	call("putBucket", http.StatusOK, "", `{"rules": ["vod/{id}/"]}`)
+	call("listBuckets", http.StatusOK, "", "")
+	call("listStaged", http.StatusOK, "", "")
+	call("commitPrefix", http.StatusNotFound, "", `{"prefix": "vod/pilot/"}`)
+	call("discardStaged", http.StatusNoContent, "?prefix=vod/pilot/", "")
+	call("deleteBucket", http.StatusNoContent, "", "")
 	call("listTrash", http.StatusOK, "?id=openapi", "")
 	call("listChanges", http.StatusOK, "?operation=delete&operation=upload", "")
 	call("listChanges", http.StatusBadRequest, "?after=0", "")

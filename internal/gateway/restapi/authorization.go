@@ -26,11 +26,12 @@ var patternsByScope = map[credentials.Scope][]string{
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
 		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish",
+		"/v1/buckets", "/v1/buckets/{bucket}/staged", "/v1/buckets/{bucket}/commit",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "/v1/changes"},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/buckets", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "/v1/changes"},
 	credentials.ScopeDelete: {
 		"GET /v1/videos", "/v1/search", "DELETE /v1/videos/{id}", "/v1/videos/{id}/withdraw",
-		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes",
+		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes", "/v1/buckets",
 	},
 	credentials.ScopeErase: {
 		"GET /v1/videos", "/v1/search",
@@ -39,6 +40,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	credentials.ScopeOperate: {
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
 		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
+		"/v1/buckets", "/v1/buckets/{bucket}", "/v1/buckets/{bucket}/staged",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
 		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/delays", "/v1/view-counts", "/v1/trash", "/v1/changes",
 		"/v1/site", "/v1/site/promote", "/v1/site/demote",

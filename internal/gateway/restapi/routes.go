@@ -90,6 +90,13 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"POST /v1/videos/{id}/hidden-files":                s.writeVideoOnce(http.StatusOK, s.limitBodyMemory(maxPatternsBodyBytes, withPrecondition(s.postHiddenFiles))),
 		"PUT /v1/videos/{id}/public-files":                 s.writeVideoOnce(http.StatusNoContent, s.limitBodyMemory(maxPatternsBodyBytes, withPrecondition(s.putPublicFiles))),
 
+		"GET /v1/buckets":                    s.listBuckets,
+		"PUT /v1/buckets/{bucket}":           s.putBucket,
+		"DELETE /v1/buckets/{bucket}":        s.deleteBucket,
+		"GET /v1/buckets/{bucket}/staged":    s.listStaged,
+		"DELETE /v1/buckets/{bucket}/staged": s.discardStaged,
+		"POST /v1/buckets/{bucket}/commit":   s.commitPrefix,
+
 		"GET /v1/changes":               s.listChanges,
 		"GET /v1/trash":                 s.listTrash,
 		"DELETE /v1/trash/{id}":         s.writeVideoOnce(http.StatusOK, withVideoID(s.eraseVideo)),
