@@ -103,6 +103,9 @@ const (
 	DiskReadOnly DiskState = "read-only"
 	DiskHung     DiskState = "hung"
 	DiskFailed   DiskState = "failed"
+	// A draining disk moves its copies to its node's other disks, and is drained once it has none.
+	DiskDraining DiskState = "draining"
+	DiskDrained  DiskState = "drained"
 )
 
 // IsUnavailable reports whether the disk's copies cannot be read.

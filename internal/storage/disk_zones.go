@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
-	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 const (
@@ -27,8 +26,7 @@ func (s *server) moveReplicasOutward(ctx context.Context, diskIndex int) {
 			continue
 		}
 		for _, move := range s.store.PlanReplicaMoves(diskIndex) {
-			scheduler := s.newCopyScheduler(ctx, move.Key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
-			if err := s.store.MoveReplica(ctx, move, scheduler); err != nil {
+			if err := s.store.MoveReplica(ctx, move, s.newMoveSchedulers(ctx)); err != nil {
 				s.Logger.Debug("cannot move a read replica", "key", move.Key.String(), "error", err)
 				break // The next plan continues from here.
 			}

@@ -38,6 +38,7 @@ func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 		context.AfterFunc(available, stopTasks)
 		go wait.Repeat(tasks, fileCacheLifetime, func() { s.store.CloseStaleFiles(diskIndex) })
 		go s.keepFilesOpen(tasks, diskIndex)
+		go s.drainDisk(tasks, diskIndex)
 		go s.moveReplicasOutward(tasks, diskIndex)
 		go wait.Repeat(tasks, evictionInterval, func() {
 			if err := s.store.EvictReplicas(tasks, diskIndex); err != nil && tasks.Err() == nil {

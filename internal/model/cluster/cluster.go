@@ -49,6 +49,8 @@ type Node struct {
 	Injection      Injection
 	// MaintenanceEnd is the Unix time until which the node's fragments are not rebuilt while it is down.
 	MaintenanceEnd int64 `cbor:",omitempty"`
+	// DrainingDisk is the path of a data directory whose content the node moves to its others.
+	DrainingDisk string `cbor:",omitempty"`
 	// IsUnlisted means that the rosters may omit the node, so its markers count toward no quorum.
 	IsUnlisted bool `cbor:",omitempty"`
 	// IsRetired, which implies IsUnlisted, means that the node is a RetiredNode.

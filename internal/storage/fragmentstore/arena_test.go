@@ -317,7 +317,7 @@ func TestMuchReadReplicasDisplaceOthersFromTheOuterCylinders(t *testing.T) {
 		require.Eventually(t, func() bool {
 			moves := store.PlanReplicaMoves(0)
 			for _, move := range moves {
-				_ = store.MoveReplica(t.Context(), move, directScheduler(300_000)) // The extent may still be open.
+				_ = store.MoveReplica(t.Context(), move, getDirectScheduler) // The extent may still be open.
 			}
 			requireIntact(t, store, popular...)
 			return moves == nil

@@ -1,6 +1,7 @@
 package fragmentstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,6 +56,8 @@ type disk struct {
 
 	arena                    atomic.Pointer[diskArena]
 	evictionLock, shrinkLock *semaphore.Weighted
+	drain                    atomic.Pointer[diskDrain] // nil unless the disk is draining
+	writerCount              atomic.Int32
 	calls                    callTracker
 	session                  atomic.Pointer[diskSession]
 	probeCount               atomic.Uint64
@@ -96,7 +99,7 @@ func (d *disk) claim() error {
 	}
 	// A failed disk is unmounted for its replacement, so its mount point is kept although a later step fails.
 	d.setKnown(actual)
-	if err := d.checkFormatted(); err != nil {
+	if err := cmp.Or(d.checkFormatted(), d.checkEncrypted()); err != nil {
 		return err
 	}
 	if d.lock.Load() == nil {
@@ -252,6 +255,9 @@ func (d *disk) getStatus() DiskStatus {
 	status.FreeBytes = max(0, d.freeBytes.Load()+d.arena.Load().GetFreeBytes()+status.ReplicaBytes)
 	if outage := d.getOutage(); outage != nil {
 		status.Error, status.UnavailableFor = outage, time.Since(outage.startedAt)
+	} else if drain := d.drain.Load(); drain != nil {
+		status.State, status.Error = drain.describe(d)
+		return status
 	} else if failure := d.failure.Load(); failure != nil {
 		status.Error = *failure
 	} else if status.FreeBytes == 0 {

@@ -39,6 +39,9 @@ func (w *Writer) syncFile() error {
 		_ = unix.Ftruncate(w.file.GetDescriptor(), size) // A failure only wastes space.
 	}
 	writeManifestLocator(w.file, &w.header)
+	if err := w.applyModificationTime(); err != nil {
+		return err
+	}
 	return w.file.Sync()
 }
 

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/sovira/vodstore/internal/platform/encryption"
 )
 
 // ErrUnformatted refuses a data directory without an identity file. It may be the mount point of a missing disk.
@@ -71,4 +73,12 @@ func (d *disk) checkFormatted() error {
 		return fmt.Errorf("%w: mount the disk of %s, or for a new disk, run vodstore storage format %[2]s", ErrUnformatted, d.root)
 	}
 	return nil
+}
+
+func (d *disk) checkEncrypted() error {
+	if !d.store.config.RequireEncryption {
+		return nil
+	}
+	defer d.calls.end(d.calls.begin(d.root, 0, hungReadTimeout))
+	return encryption.CheckDirectory(d.root)
 }

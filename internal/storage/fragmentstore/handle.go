@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -93,6 +94,12 @@ func (s *Store) isIndexed(opened *handle) bool {
 	return s.index.isCurrent(opened.Key, opened.entry) && !s.tombstones.contains(opened.Key)
 }
 
+func (s *Store) isCurrent(key video.CopyKey, observed entry) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.isCurrent(key, observed)
+}
+
 // countOpenFiles requires the mutex.
 func (s *Store) countOpenFiles() int { return len(s.handles) + len(s.idleHandles) }
 
@@ -119,7 +126,9 @@ func (s *Store) openCopy(key video.CopyKey, needsHeader bool) (*handle, error) {
 		return nil, ErrNotFound
 	}
 	file, err := s.disks[entry.diskIndex].openFile(key, entry.getSize())
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) && !s.isCurrent(key, entry) {
+		return s.openCopy(key, needsHeader) // It has just been moved or deleted.
+	} else if err != nil {
 		return nil, s.recordDamage(key, entry, "", err)
 	}
 	opened := &handle{file: file, entry: entry}

@@ -138,3 +138,5 @@ func (directScheduler) RunRead(_ int, read func() (int, fragmentstore.Usage)) er
 	read()
 	return nil
 }
+
+func getDirectScheduler(int) fragmentstore.Scheduler { return directScheduler(300_000) }

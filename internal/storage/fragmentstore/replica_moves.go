@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/storage/arena"
 )
 
@@ -154,7 +153,7 @@ func planPromotion(layout []region, promoted region, totalBytes int64) (moves []
 var errExtentInUse = errors.New("the planned extent is in use")
 
 // MoveReplica copies a replica within its disk. Reads continue meanwhile, and an interruption leaves it where it was.
-func (s *Store) MoveReplica(ctx context.Context, move ReplicaMove, scheduler Scheduler) error {
+func (s *Store) MoveReplica(ctx context.Context, move ReplicaMove, getScheduler SchedulerSource) error {
 	source, err := s.openHandle(move.Key)
 	if err != nil {
 		return err
@@ -172,31 +171,5 @@ func (s *Store) MoveReplica(ctx context.Context, move ReplicaMove, scheduler Sch
 	if writer.placeInArena(move.minAddress); move.maxAddress != outsideArena && (writer.allocation == nil || writer.allocation.Address >= move.maxAddress) {
 		return errExtentInUse
 	}
-	for offset, end := source.getHeaderSize(), source.getManifestOffset(); offset < end; {
-		chunk := buffer.Get(int(min(end-offset, int64(max(scheduler.GetReadBytes(), arena.Alignment)))))
-		err := s.copyChunk(source, writer, offset, chunk.Bytes(), scheduler)
-		offset += int64(len(chunk.Bytes()))
-		if chunk.Release(); err != nil {
-			return err
-		}
-	}
-	writer.header = source.header
-	return writer.Commit(nil)
-}
-
-// copyChunk does not verify the blocks, whose checksums it copies too.
-func (s *Store) copyChunk(source *handle, writer *Writer, offset int64, chunk []byte, scheduler Scheduler) (err error) {
-	for _, transfer := range []func(){
-		func() { _, err = s.fillFromFile(source, offset, [][]byte{chunk}) },
-		func() { err = writer.WriteBlock(Slot{fileOffset: offset}, chunk) },
-	} {
-		queueErr := scheduler.RunRead(len(chunk), func() (int, Usage) {
-			transfer()
-			return len(chunk), Usage{IsCached: true} // The time of a write is not fitted.
-		})
-		if queueErr != nil || err != nil {
-			return cmp.Or(queueErr, err)
-		}
-	}
-	return nil
+	return s.rewriteCopy(source, writer, getScheduler)
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Owner       Owner
 	// AutoFormat accepts a directory that Format has not prepared, unless it is a known, bare mount point.
 	AutoFormat bool
+	// RequireEncryption fails each disk that is not on dm-crypt.
+	RequireEncryption bool
 	// LoadKnownDirectories, unless nil, returns the last result of ListDirectories before this start. Open writes
 	// nothing until it returns. hasNodeID reads the disks, and reports whether a registered node has used one.
 	LoadKnownDirectories func(hasNodeID func() bool) (map[string]cluster.DataDirectory, error)

@@ -75,6 +75,8 @@ type verifier struct {
 	unitSize   int64 // of the next unit; 0 if its header has not been read
 	blockCount uint32
 	isDone     bool
+	// onUnit, unless nil, gets each verified unit, whose bytes are valid only during the call.
+	onUnit func(data []byte)
 }
 
 func (v *verifier) verifyNextChunk(scheduler Scheduler) (err error) {
@@ -97,6 +99,8 @@ func (v *verifier) verifyNextChunk(scheduler Scheduler) (err error) {
 		}
 		if err := v.verifyUnit(data[:v.unitSize]); err != nil {
 			return err
+		} else if v.onUnit != nil {
+			v.onUnit(data[:v.unitSize])
 		}
 	}
 	return nil

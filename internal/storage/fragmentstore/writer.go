@@ -42,6 +42,7 @@ type Writer struct {
 	temporaryName  string // never changes
 	temporaryPath  string // empty once the file is renamed or removed
 	expectedBytes  int64
+	modifiedAt     time.Time // of the file, unless it is zero
 	allocatedBytes atomic.Int64
 	writtenBytes   atomic.Int64
 	// pendingCalls counts file system calls in progress, and progressAt is when the count last
@@ -104,6 +105,7 @@ func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err erro
 		path := filepath.Join(w.disk.directory, w.temporaryName)
 		if w.file, err = w.disk.createFile(path); w.disk.recordFailure(err) == nil {
 			w.temporaryPath = path
+			w.disk.writerCount.Add(1)
 			return nil
 		}
 	}
@@ -384,6 +386,7 @@ func (w *Writer) Close() {
 	if w.file != nil {
 		_ = w.file.Close() // Sync has reported the write errors of a committed file.
 		w.file = nil
+		w.disk.writerCount.Add(-1)
 	}
 	if w.temporaryPath != "" {
 		_ = w.disk.recordFailure(w.disk.removeFile(w.temporaryPath))
