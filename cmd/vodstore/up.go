@@ -45,7 +45,7 @@ type upCommand struct {
 	TrashRetention    *time.Duration `help:"How long a delete can be undone; 0 frees the space at once (default: 168h)."`
 	AllowInjection    bool           `help:"Allow injected service times."`
 	Policy            string         `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
-	S3                bool           `name:"s3" help:"Give each gateway an S3 endpoint."`
+	S3                bool           `name:"s3" env:"VODSTORE_S3" help:"Give each gateway an S3 endpoint."`
 	Demo              bool           `help:"Upload a demonstration clip and print the URL at which it plays."`
 }
 

@@ -97,6 +97,7 @@ func (s *server) listPage(request context.Context, bucket, prefix, delimiter *st
 		for _, object := range page.Objects {
 			result.objects = append(result.objects, s3response.Object{
 				Key: new(object.Key), ETag: new(object.ETag), Size: new(object.Size), LastModified: new(object.ModifiedAt.UTC()), StorageClass: types.ObjectStorageClassStandard,
+				Owner: &types.Owner{ID: new(ownerName), DisplayName: new(ownerName)},
 			})
 		}
 		for _, common := range page.CommonPrefixes {

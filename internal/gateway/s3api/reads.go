@@ -34,8 +34,10 @@ func (s *server) describeObject(ctx context.Context, input *s3.GetObjectInput) (
 		return nil, object, 0, err
 	} else if object, err = s.Store.GetObject(ctx, copyString(input.Bucket), copyString(input.Key)); err != nil {
 		return nil, object, 0, err
-	} else if input.PartNumber != nil && (object.UploadID != "" || *input.PartNumber != 1) {
+	} else if input.PartNumber != nil && object.UploadID != "" {
 		return nil, object, 0, refuseOptions("reads by part number", input.Key)
+	} else if input.PartNumber != nil && *input.PartNumber != 1 {
+		return nil, object, 0, staging.ErrInvalidPart
 	}
 	getHeader := func(name string) *string { return backend.GetPtrFromString(object.Headers[name]) }
 	output = &s3.GetObjectOutput{

@@ -17,6 +17,7 @@ import (
 
 const (
 	region             = "us-east-1"
+	ownerName          = "vodstore"
 	maxConnectionCount = 8192
 )
 
