@@ -245,6 +245,14 @@ paths:
       responses:
         "204": {description: Stored.}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteMirrorProgress
+      summary: Forget a standby that is no longer mirrored
+      parameters:
+        - {name: target, in: query, required: true, description: Its cluster ID., schema: {type: string}}
+      responses:
+        "204": {description: Forgotten.}
+        default: {$ref: "#/components/responses/Problem"}
 
   /v1/mirror/snapshots:
     get:

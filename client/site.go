@@ -31,6 +31,11 @@ func (c *Client) DemoteSite(ctx context.Context, update api.StandbyUpdate) (site
 	return site, err
 }
 
+// ForgetStandby removes the progress of the mirror to another cluster, which health then no longer expects.
+func (c *Client) ForgetStandby(ctx context.Context, clusterID string) error {
+	return c.callJSON(ctx, request{method: http.MethodDelete, path: "/v1/mirror/progress?target=" + url.QueryEscape(clusterID), hasNoEffect: true}, nil, nil)
+}
+
 // WaitUntilMirrored returns once another site has every write of a video that was acknowledged before the call, or a later one.
 func (c *Client) WaitUntilMirrored(ctx context.Context, id string) error {
 	for state := (api.MirrorState{}); !state.IsMirrored; {

@@ -18,6 +18,7 @@ type Command struct {
 	Status  statusCommand  `cmd:"" default:"withargs" help:"Show the cluster's role, and the progress of its mirrors."`
 	Promote promoteCommand `cmd:"" help:"Make a standby the primary."`
 	Demote  demoteCommand  `cmd:"" help:"Make the primary refuse writes, before a planned switch."`
+	Forget  forgetCommand  `cmd:"" help:"Stop expecting the mirror to a standby that was given up."`
 }
 
 type statusCommand struct {
@@ -131,4 +132,16 @@ func (c *demoteCommand) Run(ctx context.Context, connection *client.Client) erro
 		return err
 	}
 	return printSite(&c.Connection, site)
+}
+
+type forgetCommand struct {
+	Cluster            string `arg:"" help:"The standby's ID."`
+	command.Connection `embed:""`
+}
+
+func (c *forgetCommand) Run(ctx context.Context, connection *client.Client) error {
+	if err := connection.ForgetStandby(ctx, c.Cluster); err != nil {
+		return err
+	}
+	return c.PrintAction("cluster_id", c.Cluster, "forgotten")
 }

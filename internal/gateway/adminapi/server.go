@@ -2,6 +2,7 @@
 package adminapi
 
 import (
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/gateway/service"
@@ -17,4 +18,6 @@ type Server struct {
 	Fence   *membership.Fence
 	Reader  *fetch.Reader
 	Videos  *service.Service
+	// ListSiteConditions returns those of a standby and of the mirrors.
+	ListSiteConditions func() []api.Condition
 }

@@ -37,6 +37,7 @@ func (s *Server) NewHandler(ctx context.Context) (http.Handler, error) {
 		return nil, err
 	}
 	s.Site = s.newSiteServer()
+	s.Admin.ListSiteConditions = s.Site.ListConditions
 	go s.Site.Run(ctx)
 	apiMux := s.newAPIMux()
 	apiMux.Handle(tus.BasePath, s.addResumableAttempt(resumable))

@@ -37,6 +37,7 @@ func (s *Server) addSiteRoutes(mux *http.ServeMux) {
 		"POST /v1/site/demote":       s.Site.Demote,
 		"GET /v1/videos/{id}/mirror": withVideoID(s.Site.GetMirrorState),
 		"PUT /v1/mirror/progress":    s.Site.PutProgress,
+		"DELETE /v1/mirror/progress": s.Site.DeleteProgress,
 		"GET /v1/mirror/snapshots":   s.Site.GetSnapshots,
 		"POST /v1/mirror/snapshots":  s.limitBodyMemory(site.MaxSnapshotListBytes, s.Site.ApplySnapshots),
 		"GET /v1/mirror/videos/{id}": withVideoID(s.Site.GetStoredVersion),

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cli/standby"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -255,7 +254,7 @@ func (s *simulation) waitUntilCaughtUp() {
 		require.NoError(s, err)
 		state, err := s.standby.catalog.GetSite(s.Context())
 		require.NoError(s, err)
-		if findLatestTime(listIncoming(site.Mirrors, site.ClusterID, &state), func(progress *api.MirrorProgress) time.Time { return progress.CaughtUpAt }).After(startedAt) {
+		if findLatestTime(listIncoming(site.Mirrors, site.ClusterID, &state), getCaughtUpTime).After(startedAt) {
 			break
 		}
 		require.Less(s, time.Since(startedAt), 5*time.Minute, "the mirror has not caught up: %+v", site)

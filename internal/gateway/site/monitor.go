@@ -3,7 +3,10 @@ package site
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +25,8 @@ const (
 	pollTimeout  = time.Second
 	// firstPollTimeout bounds the wait of a request for a gateway that has just started.
 	firstPollTimeout = 3 * time.Second
+	// Health warns beyond these lags.
+	maxTakedownLag, maxMirrorLag = time.Minute, 15 * time.Minute
 )
 
 // Monitor follows the role of the cluster, and the lease of a standby. It keeps the last state while the catalog is unavailable.
@@ -45,6 +50,8 @@ type Monitor struct {
 type knownState struct {
 	catalog.SiteState
 	leaseEnd time.Time
+	// mirrors has the one that runs for each target.
+	mirrors map[string]mirror
 }
 
 // NewMonitor returns a Monitor that knows nothing before Run.
@@ -99,43 +106,56 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 	if previous != nil && previous.Revision > state.Revision {
 		return nil
 	}
-	known := &knownState{SiteState: state, leaseEnd: getLeaseEnd(list, m.clusterID, &state)}
+	known := &knownState{SiteState: state, leaseEnd: getLeaseEnd(list, m.clusterID, &state), mirrors: selectActiveMirrors(list, m.clusterID, &state)}
 	if m.known.Store(known); previous == nil {
 		close(m.loaded)
 	}
-	m.updateMetrics(known, list)
+	m.updateMetrics(known)
 	return nil
 }
 
-func (m *Monitor) updateMetrics(known *knownState, list []api.MirrorProgress) {
+func (m *Monitor) updateMetrics(known *knownState) {
 	m.isStandby.Set(0)
 	if m.leaseEnd.Set(0); known.IsStandby {
 		m.isStandby.Set(1)
 		m.leaseEnd.Set(float64(known.leaseEnd.Unix()))
 	}
-	mirrors := listIncoming(list, m.clusterID, &known.SiteState)
-	if !known.IsStandby {
-		mirrors = groupMirrors(list, func(progress *api.MirrorProgress) bool {
-			return progress.SourceID == m.clusterID && progress.Epoch >= known.Epoch
-		})
-	}
-	latest := map[string]mirror{}
-	getSourceTime := func(progress *api.MirrorProgress) time.Time { return progress.SourceTime }
-	for _, processes := range mirrors { // Those of an earlier shard count have stopped.
-		if other := latest[processes[0].TargetID]; other == nil || findLatestTime([]mirror{processes}, getSourceTime).After(findLatestTime([]mirror{other}, getSourceTime)) {
-			latest[processes[0].TargetID] = processes
-		}
-	}
 	for _, gauges := range []*prometheus.GaugeVec{m.caughtUpAt, m.pendingCount, m.failures} {
 		gauges.Reset()
 	}
-	for target, processes := range latest {
-		m.caughtUpAt.WithLabelValues(target).Set(float64(max(0, findLatestTime([]mirror{processes}, func(progress *api.MirrorProgress) time.Time { return progress.CaughtUpAt }).Unix())))
+	for target, processes := range known.mirrors {
+		m.caughtUpAt.WithLabelValues(target).Set(float64(max(0, findLatestTime([]mirror{processes}, getCaughtUpTime).Unix())))
 		for _, progress := range processes {
 			m.pendingCount.WithLabelValues(target).Add(float64(len(progress.Pending)))
 			m.failures.WithLabelValues(target).Add(float64(len(progress.Failures)))
 		}
 	}
+}
+
+// ListConditions returns what an operator should know about the role and the mirrors.
+func (m *Monitor) ListConditions() (conditions []api.Condition) {
+	known, now := m.known.Load(), m.catalog.Now()
+	addCondition := func(level api.HealthLevel, format string, arguments ...any) {
+		conditions = append(conditions, api.Condition{Level: level, Message: fmt.Sprintf(format, arguments...)})
+	}
+	switch {
+	case known == nil:
+		return nil
+	case m.isExpired(known):
+		addCondition(api.HealthCritical, "this standby refuses viewers, because its mirror has not renewed its lease")
+	case known.IsStandby && known.Lease-known.leaseEnd.Sub(now) > maxTakedownLag:
+		addCondition(api.HealthWarning, "this standby gets no news of takedowns, and refuses viewers in %s", known.leaseEnd.Sub(now).Round(time.Minute))
+	}
+	if known.NeedsMerge {
+		addCondition(api.HealthWarning, "this former primary awaits its failback")
+	}
+	for _, target := range slices.Sorted(maps.Keys(known.mirrors)) {
+		processes := known.mirrors[target]
+		if now.Sub(findLatestTime([]mirror{processes}, getCaughtUpTime)) > maxMirrorLag {
+			addCondition(api.HealthWarning, "the standby %s has not caught up within %s: see vodstore site", target, maxMirrorLag)
+		}
+	}
+	return conditions
 }
 
 func (m *Monitor) isExpired(known *knownState) bool {

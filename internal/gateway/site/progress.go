@@ -68,6 +68,25 @@ func listIncoming(list []api.MirrorProgress, clusterID string, state *catalog.Si
 	})
 }
 
+func getSourceTime(progress *api.MirrorProgress) time.Time   { return progress.SourceTime }
+func getCaughtUpTime(progress *api.MirrorProgress) time.Time { return progress.CaughtUpAt }
+
+// selectActiveMirrors returns, by target, the mirror of the present role that has advanced last. Those of other shard counts have stopped.
+func selectActiveMirrors(list []api.MirrorProgress, clusterID string, state *catalog.SiteState) map[string]mirror {
+	mirrors, active := listIncoming(list, clusterID, state), map[string]mirror{}
+	if !state.IsStandby {
+		mirrors = groupMirrors(list, func(progress *api.MirrorProgress) bool {
+			return progress.SourceID == clusterID && progress.Epoch >= state.Epoch
+		})
+	}
+	for _, processes := range mirrors {
+		if other := active[processes[0].TargetID]; other == nil || findLatestTime([]mirror{processes}, getSourceTime).After(findLatestTime([]mirror{other}, getSourceTime)) {
+			active[processes[0].TargetID] = processes
+		}
+	}
+	return active
+}
+
 // getLeaseEnd returns the time from which a standby may have missed a takedown for too long.
 func getLeaseEnd(list []api.MirrorProgress, clusterID string, state *catalog.SiteState) time.Time {
 	currentAt := findLatestTime(listIncoming(list, clusterID, state), func(progress *api.MirrorProgress) time.Time { return progress.TakedownsAt })

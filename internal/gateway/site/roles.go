@@ -102,7 +102,7 @@ func (s *Server) Promote(writer http.ResponseWriter, request *http.Request) erro
 	}
 	return s.editSite(writer, request, body.Revision, func(state *catalog.SiteState) {
 		if state.IsStandby {
-			mirroredUntil := findLatestTime(listIncoming(list, s.clusterID, state), func(progress *api.MirrorProgress) time.Time { return progress.SourceTime })
+			mirroredUntil := findLatestTime(listIncoming(list, s.clusterID, state), getSourceTime)
 			state.Site = state.Promote(s.catalog.Now(), mirroredUntil)
 		}
 	})
@@ -145,6 +145,18 @@ func (s *Server) PutProgress(writer http.ResponseWriter, request *http.Request) 
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
+}
+
+// DeleteProgress implements DELETE /v1/mirror/progress.
+func (s *Server) DeleteProgress(writer http.ResponseWriter, request *http.Request) error {
+	target := request.URL.Query().Get("target")
+	if target == "" || target == s.clusterID {
+		return api.NewProblem(http.StatusBadRequest, "target is %q, expected the ID of another cluster", target)
+	} else if err := s.catalog.DeleteMirrorProgress(request.Context(), target+"/"); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // GetMirrorState implements GET /v1/videos/{id}/mirror.

@@ -187,6 +187,12 @@ func (c *Catalog) PutMirrorProgress(ctx context.Context, name, value string) err
 	return c.shards[0].SetValue(ctx, schema.MirrorProgressPrefix+name, value)
 }
 
+// DeleteMirrorProgress removes the checkpoints whose names start with prefix.
+func (c *Catalog) DeleteMirrorProgress(ctx context.Context, prefix string) error {
+	_, err := c.shards[0].Txn(ctx).Then(clientv3.OpDelete(schema.MirrorProgressPrefix+prefix, clientv3.WithPrefix())).Commit()
+	return err
+}
+
 // ListMirrorProgress returns the values of PutMirrorProgress by name.
 func (c *Catalog) ListMirrorProgress(ctx context.Context) (map[string][]byte, error) {
 	results, _, err := c.shards[0].readCompleteWithRevision(ctx, clientv3.OpGet(schema.MirrorProgressPrefix, clientv3.WithPrefix()))
