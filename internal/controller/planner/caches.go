@@ -41,7 +41,7 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	parts := parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part cachemodel.Demand) {
 		for _, state := range states {
 			if state.placement != nil {
-				part.Add(float64(video.DataFragments*state.placement.FragmentBytes), computeDensity(state))
+				part.Add(state.getWeight()*float64(video.DataFragments*state.placement.FragmentBytes), computeDensity(state))
 			}
 		}
 		return part
