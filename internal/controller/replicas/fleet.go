@@ -33,8 +33,10 @@ type fleetSummary struct {
 	flashBytes, cacheBytes int64
 	cachingNodeCount       int
 	// savedDisk is the typical disk of the ranking, which seldom changes, or the zero value.
-	savedDisk   model.Disk
-	utilization float64
+	savedDisk model.Disk
+	// loadedSecondsPerByte is that of disk while playback measures it precisely, and otherwise 0.
+	loadedSecondsPerByte float64
+	utilization          float64
 	// hasRoom means that some node accepts replicas.
 	hasRoom bool
 	// disk averages the credible models of the nodes that ask for windows, and prefersWindows means that most nodes do.
@@ -47,8 +49,8 @@ func countDisks(server *health.Server) int { return max(len(server.Status.Queues
 // getCacheBytes returns the size of the node's assignment to memory and flash.
 func (f *fleetSummary) getCacheBytes(server *health.Server) int64 {
 	var bytesPerSecond float64
-	if f.savedDisk.SecondsPerByte > 0 {
-		bytesPerSecond = float64(countDisks(server)) / f.savedDisk.SecondsPerByte
+	if secondsPerByte := f.savedDisk.SecondsPerByte; secondsPerByte > 0 {
+		bytesPerSecond = float64(countDisks(server)) / cmp.Or(f.loadedSecondsPerByte, secondsPerByte)
 	}
 	return replica.ComputeCacheBytes(server.Status.FlashBytes, server.Status.MemoryBytes, bytesPerSecond)
 }
@@ -82,9 +84,6 @@ func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary
 	var slowDisks []model.Disk
 	fleet.spaceBytes, fleet.replicaBytes = sumSpaceBytes(view)
 	for _, server := range view.Registered {
-		if cacheBytes := fleet.getCacheBytes(server); cacheBytes > 0 && server.Level != health.Lost {
-			fleet.flashBytes, fleet.cacheBytes, fleet.cachingNodeCount = fleet.flashBytes+server.Status.FlashBytes, fleet.cacheBytes+cacheBytes, fleet.cachingNodeCount+1
-		}
 		fleet.hasNodeWithoutEviction = fleet.hasNodeWithoutEviction || server.FormatLevel < evictionFormatLevel
 		if server.Level == health.Lost || server.IsLeaving() {
 			fleet.lostNodeCount++
@@ -102,6 +101,14 @@ func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary
 		}
 	}
 	fleet.disk, fleet.prefersWindows = model.AverageDisks(slowDisks), 2*slowNodeCount > fleet.nodeCount
+	if fleet.utilization >= minLoadedUtilization {
+		fleet.loadedSecondsPerByte = fleet.disk.SecondsPerByte
+	}
+	for _, server := range view.Registered {
+		if cacheBytes := fleet.getCacheBytes(server); cacheBytes > 0 && server.Level != health.Lost {
+			fleet.flashBytes, fleet.cacheBytes, fleet.cachingNodeCount = fleet.flashBytes+server.Status.FlashBytes, fleet.cacheBytes+cacheBytes, fleet.cachingNodeCount+1
+		}
+	}
 	return fleet
 }
 

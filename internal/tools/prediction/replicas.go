@@ -62,12 +62,14 @@ func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLay
 		return layout // The controller assigns caches only by view counts.
 	}
 	// assignCache returns the bytes of the sample in a cache that holds assignedBytes of the library on each server.
+	// The controller ranks a little differently, and its marginal ranges weigh several times the mean, so the result has a margin.
+	const sampleMargin = 0.98
 	assignCache := func(assignedBytes int64) (sampleBytes int64) {
 		cached := selectBest(replicas, serverCount*float64(assignedBytes), math.SmallestNonzeroFloat64, rankedRange.getCacheScore)
 		for index := range cached {
 			cached[index].isCached, sampleBytes = true, sampleBytes+cached[index].Bytes
 		}
-		return sampleBytes / int64(serverCount)
+		return int64(sampleMargin * float64(sampleBytes) / serverCount)
 	}
 	var diskBytesPerSecond float64
 	for _, group := range s.Fleet {
