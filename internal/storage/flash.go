@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/encryption"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
@@ -171,7 +172,7 @@ func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
 	go wait.Repeat(ctx, measureInterval, device.queue.Measure)
 	go s.fillTier(ctx, &device.cacheTier)
 	for ctx.Err() == nil {
-		cache, err := rangecache.OpenFlash(device.directory, int64(s.config.FlashBytes))
+		cache, err := s.openFlashDirectory(device.directory)
 		if err == nil {
 			device.cache.Store(cache)
 			err = device.saveUntilFailure(ctx, cache)
@@ -184,6 +185,15 @@ func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
 			wait.Sleep(ctx, flashRetryInterval)
 		}
 	}
+}
+
+func (s *server) openFlashDirectory(directory string) (*rangecache.Flash, error) {
+	if s.config.RequireEncryption {
+		if err := encryption.CheckDirectory(directory); err != nil {
+			return nil, err
+		}
+	}
+	return rangecache.OpenFlash(directory, int64(s.config.FlashBytes))
 }
 
 // saveUntilFailure returns nil if the directory has been emptied, which explains any failed write.

@@ -41,8 +41,9 @@ type Config struct {
 	node.Config `embed:""`
 	DataDir     []string `required:"" type:"path" help:"Data directory, prepared by vodstore storage format. Repeat it, once for each disk."`
 	// AutoFormat is off because a node cannot tell a new disk from the mount point of a missing one (journal/explicit-identity.md).
-	AutoFormat bool   `help:"Format data directories that are not formatted, although one may be the mount point of a missing disk. For local clusters and tests."`
-	Zone       string `help:"Failure domain, such as a rack. A video's fragments are spread evenly over the zones."`
+	AutoFormat        bool   `help:"Format data directories that are not formatted, although one may be the mount point of a missing disk. For local clusters and tests."`
+	RequireEncryption bool   `help:"Use no data or flash directory that is not on dm-crypt."`
+	Zone              string `help:"Failure domain, such as a rack. A video's fragments are spread evenly over the zones."`
 	// AllowInjection lets benchmarks emulate disks. It is off because an API client could then slow
 	// the node down (journal/benchmark-method.md).
 	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
@@ -198,7 +199,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 		FileSystem: fileSystem, Directories: s.config.DataDir, AutoFormat: s.config.AutoFormat, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
 		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
-		RetireReplicas: s.retireReplicas,
+		RetireReplicas: s.retireReplicas, RequireEncryption: s.config.RequireEncryption,
 		LoadKnownDirectories: func(hasNodeID func() bool) (map[string]cluster.DataDirectory, error) {
 			defer func() { startedAt = time.Now() }()
 			return s.loadDirectories(ctx, hasNodeID)
@@ -229,6 +230,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 // applyRegistration requires the mutex.
 func (s *server) applyRegistration(registration cluster.Node) {
 	s.registration = registration
+	s.applyDiskDrain(registration.DrainingDisk)
 	if s.config.AllowInjection {
 		s.queue.SetInjection(registration.Injection)
 		for _, device := range s.flashDevices {
