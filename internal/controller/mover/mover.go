@@ -50,8 +50,8 @@ type Job struct {
 	// UnreferencedCopies may serve as sources.
 	UnreferencedCopies     []video.Copy
 	IsUrgent, IsEndangered bool
-	// IsExpansion marks a read replica that moves to a new node. It gets the spare capacity before ordinary copies do.
-	IsExpansion bool
+	// IsExpansion marks a read replica that moves to a new node. It and an IsPreferred copy get the spare capacity before ordinary ones.
+	IsExpansion, IsPreferred bool
 	// AvoidsHome makes the target decode the fragment although its home is readable.
 	AvoidsHome bool
 	// DisplacesHome keeps the replaced home; see IsDisplacedHome.
@@ -198,7 +198,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.PullRequest {
 	request := &control.PullRequest{
 		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
-		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion, PreferredDisk: job.PreferredDisk,
+		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion || job.IsPreferred, PreferredDisk: job.PreferredDisk,
 	}
 	if job.AvoidsHome {
 		request.Placement.Homes[job.Target.Fragment].Node = 0

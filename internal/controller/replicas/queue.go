@@ -39,6 +39,8 @@ func newTask(record *video.Record, priority float64) task {
 	return task{getTaskReference(record), priority}
 }
 
+func (t task) isViewed() bool { return t.priority >= minViewedPriority }
+
 func comparePriorities(a, b task) int { return cmp.Compare(a.priority, b.priority) }
 
 // keepBestTasks returns at most maxPassTasks, up to half of which free bytes, in ascending order of priority.
@@ -52,10 +54,11 @@ func keepBestTasks(tasks []task) []task {
 type taskQueue struct {
 	changed, moveFinished chan struct{}
 
-	mutex            sync.Mutex
-	urgent, fromPass []task // in ascending order of priority
-	moves            []move
-	running          map[video.Reference]bool
+	mutex              sync.Mutex
+	urgent, fromPass   []task // in ascending order of priority
+	moves              []move
+	running            map[video.Reference]bool
+	runningViewedCount int
 	// runningMoveCount of running are moves. sourceCounts and targetCounts divide them by node.
 	runningMoveCount           int
 	sourceCounts, targetCounts map[video.NodeID]int
@@ -98,7 +101,8 @@ func (q *taskQueue) takePassTasks() (tasks []task) {
 
 // taskLimits says which tasks may start.
 type taskLimits struct {
-	// A task starts while fewer than count are running, and one for a viewed video also while fewer than viewedCount are.
+	// A task starts while fewer than count are running. One for a viewed video also starts while fewer than viewedCount
+	// such tasks are, because those that began on idle disks take long on busy ones.
 	count, viewedCount int
 	// Old replicas are still useful, so tasks that free bytes go first only while the budget isSpent.
 	isSpent bool
@@ -121,7 +125,7 @@ func (q *taskQueue) startTask(limits taskLimits) (next task, found bool) {
 			return task{}, false
 		}
 		next = (*source)[index]
-		if runningCount := len(q.running) - q.runningMoveCount; runningCount >= limits.count && (runningCount >= limits.viewedCount || next.priority < minViewedPriority) {
+		if runningCount := len(q.running) - q.runningMoveCount; runningCount >= limits.count && (q.runningViewedCount >= limits.viewedCount || !next.isViewed()) {
 			return task{}, false
 		}
 		if index == 0 {
@@ -130,7 +134,9 @@ func (q *taskQueue) startTask(limits taskLimits) (next task, found bool) {
 			*source = (*source)[:index]
 		}
 		if !q.running[next.reference] {
-			q.running[next.reference] = true
+			if q.running[next.reference] = true; next.isViewed() {
+				q.runningViewedCount++
+			}
 			return next, true
 		}
 	}
@@ -180,8 +186,12 @@ func (q *taskQueue) countMoves() int {
 	return len(q.moves)
 }
 
-func (q *taskQueue) finishTask(reference video.Reference) {
-	q.update(func() { delete(q.running, reference) })
+func (q *taskQueue) finishTask(finished task) {
+	q.update(func() {
+		if delete(q.running, finished.reference); finished.isViewed() {
+			q.runningViewedCount--
+		}
+	})
 }
 
 func (q *taskQueue) countTasks() (waitingCount, runningCount int) {

@@ -86,8 +86,9 @@ func TestViewedVideosGoFirstAndRunOnBusyDisks(t *testing.T) {
 	}
 	queue.pushUrgent("rising", 9)
 	queue.pushUrgent("viewed", replica.PriorViews+1)
+	queue.running[video.Reference{ID: "began-on-idle-disks"}] = true
 	for _, expected := range []string{"rising", "warm", "viewed", ""} {
-		started, _ := queue.startTask(taskLimits{count: 1, viewedCount: 10})
+		started, _ := queue.startTask(taskLimits{count: 1, viewedCount: 3})
 		require.Equal(t, expected, started.reference.ID)
 	}
 }

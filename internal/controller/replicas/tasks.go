@@ -76,12 +76,12 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 			if next, found := o.queue.startTask(limits); found {
 				reference := next.reference
 				group.Go(func() {
-					defer o.queue.finishTask(reference)
+					defer o.queue.finishTask(next)
 					startedAt := time.Now()
 					if err := o.runTask(ctx, reference); !errors.Is(err, kv.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
 					}
-					if limit < 1 && (limits.viewedCount == 0 || next.priority < minViewedPriority) {
+					if limit < 1 && (limits.viewedCount == 0 || !next.isViewed()) {
 						wait.Sleep(ctx, min(time.Duration((1/limit-1)*float64(time.Since(startedAt))), maxTaskDelay))
 					}
 				})
@@ -161,7 +161,8 @@ func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *as
 	} else if o.isFilling() && o.lastPass.Load().isUnsettled() {
 		o.allowance.chargeCost(-correctionShare * cost)
 	}
-	if err := o.createReplica(ctx, version, mover.Job{Target: target}, added); err != nil || !next.replaced.IsReplica() {
+	job := mover.Job{Target: target, IsPreferred: version.views >= minViewedPriority && !o.fleet.Load().isRepairing}
+	if err := o.createReplica(ctx, version, job, added); err != nil || !next.replaced.IsReplica() {
 		return err
 	}
 	return o.removeReplica(ctx, version, next.replaced, previous.estimateUsage(ranked, next.replaced))
