@@ -1,24 +1,20 @@
 # Starts are refused for 5 minutes after an audience has left
 
-Open. The size of the reserve is fixed. An audience that filled the disks still keeps the next one out.
+Fixed for players that have their own connections to a gateway, also through a TCP load balancer. Open behind a proxy or CDN that shares its connections, and for browsers that keep theirs.
 
 **Found by** a trial on 225 servers, and a model-run check of playback.
 
-**Symptom.** After 583 viewers had left 13 full disks together, 119 of 120 starts were refused. So were nearly all after only 200 viewers with buffers of 10 s.
+**Symptom.** After 583 viewers had left 13 full disks together, 119 of 120 starts were refused.
 
-**Cause.** Viewers who fall silent together count as paused, and keep their capacity. A departure shows 16 s after the last request, and the reserve took the mean viewer's load
-at that moment. With short buffers, their requests had left the traffic by then, but not their windows, so each viewer seemed to cost as much as the audience.
-Without windows each seemed to cost nothing, which endangered P4: in the planner's simulation, newcomers and paused viewers together needed 130% of the disks.
+**Cause.** Viewers who fall silent together count as paused, and keep their capacity. Their windows also counted as the cost of the next viewers for a minute.
 
-**Fix.** The reserve takes the mean load of 20 s before the departures. Each viewer who resumes releases what was reserved for one. After the 200 viewers, all 120 starts succeed.
+**Fix.** A viewer has left if a connection that carried only its stream for 8 s closes before its next request is due. A later close may be an idle timeout.
+The others keep their capacity, at the mean load of 20 s before the departures. Part of the admission reserve counts toward it. The [journal](../outage-admission.md#an-audience-leaves) has the figures.
 
-**Test.** `TestSilentAudienceKeepsTheCapacityThatItUsed` and `TestReserveIsIndependentOfTheLoadMeasuredDuringSilence`.
-`TestDepartedAudienceLeavesItsCapacityToTheNext` and the script are expected to fail.
+**Test.** `TestOnlyAPromptCloseOfAnOwnConnectionIsAnExit`, `TestExitsKeepNoCapacity`, `TestNextAudienceGetsTheReserveAtOnce`, `scenarios/outage-audience-*.yaml` and the script.
+`TestDepartedAudienceLeavesItsCapacityToTheNext` has no connections, and is expected to fail.
 
-**Cost.** None.
+**Cost.** An application that closes its connection as soon as it pauses counts as gone. If many do so together, and the next audience has taken their place, only the reserve covers their return.
 
-**What failed.** An audience that leaves and one that pauses send the same requests. Whatever is admitted after the first is therefore admitted after the second, and stalls when it resumes. These were considered, and not built:
-
-- A closed connection as the sign of an exit. Proxies, CDNs and suspended applications close the connections of paused players too.
-- Serving newcomers last. They are admitted streams, so P4 covers them.
-- Lending them the admission reserve. It would be missing from the resume until the videos end.
+**What failed.** Without that evidence, an audience that leaves and one that pauses send the same requests. Whatever is admitted after the first is admitted after the second, and stalls when it resumes.
+Serving newcomers last was not built, because P4 covers them too.

@@ -1,6 +1,6 @@
 # Starts are refused although the cluster could serve them
 
-Open. Some starts are refused at a crowd's beginning, in a rolling restart near the capacity, and in a burst after a shortage of CPU time. The first two were not measured again.
+Open for a burst after a shortage of CPU time, and for a crowd whose video exceeds the caches. The [outage scenarios](../outage-admission.md#results) measure a rolling restart and a crowd's beginning.
 
 **Found by** benchmark trials whose processors other jobs took.
 
@@ -11,7 +11,9 @@ during their silence, and credited at the normal one when they returned, so the 
 
 **Fix.** The reserve counts viewers, at their load before the silence. In one trial afterwards, with a shortage that delayed segments by up to 6 s, the refusals ended before the delays did.
 
-**Test.** `TestReserveIsIndependentOfTheLoadMeasuredDuringSilence`. `TestRefusalsEndWithAShortageOfCPUTime` is expected to fail.
+A second cause showed in a log of the planner: while a gateway is slow, its streams count on other gateways too, and their return looked like a burst of pauses. That kept up to 0.19 of the capacity. Such duplicates are now counted.
+
+**Test.** `TestStreamsThatReturnToOneGatewayHaveNotPaused` and `TestReserveIsIndependentOfTheLoadMeasuredDuringSilence`. `TestRefusalsEndWithAShortageOfCPUTime` is expected to fail.
 
 **Cost.** None.
 

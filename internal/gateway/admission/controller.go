@@ -176,7 +176,7 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking 
 	switch {
 	case states.countSuspected() > video.ParityFragments:
 		// Suspicion is not overload: the reads will try every server.
-	case states.isCongested() && c.plan.getCachedHeadroom(placement).Headroom == 0:
+	case (states.isCongested() || c.recovery.areMostStalled(now)) && c.plan.getCachedHeadroom(placement).Headroom == 0:
 		return api.ResourceDiskQueues
 	case fitsPlan && fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
 	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):

@@ -40,6 +40,9 @@ func (r *recovery) addSample(rates demand.RequestRates, now time.Time) int {
 	return 0
 }
 
+// areMostStalled reports what the last samples showed. It precedes the servers' backlogs and the first late delivery.
+func (r *recovery) areMostStalled(now time.Time) bool { return now.Sub(r.stalledAt) < time.Second }
+
 // LimitWindowLength lowers the most segments that a new window may have, after an outage. 0 means no limit.
 func (c *Controller) LimitWindowLength(maxLength int) int {
 	if limit := int(c.maxWindowLength.Load()); limit > 0 && (maxLength == 0 || limit < maxLength) {
