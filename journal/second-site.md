@@ -1,0 +1,59 @@
+# The second site
+
+## Problem
+
+A fire destroyed the only copy, and an export takes days to restore. A video that was downloaded and uploaded to a second cluster lost its links, its streams and its public files.
+
+## The name of a copy
+
+Stream tokens and MP4 links name the version of the files, so the standby must understand the primary's names.
+
+| Option | Result |
+| --- | --- |
+| The same version on both sites | A version is never reused. After an aborted copy, its retirement would delete the files of the next attempt, and after a purge every gateway refuses it for good. |
+| A new version, and an alias in the record | Every gateway that relays a request would need a lookup to resolve it, which is the load that stream owners avoid. |
+| **A sibling: the same first 10 bytes, and 6 random ones** | Chosen. The lookup of a version becomes a prefix read, with no further operation or field. It works in both directions, and through any number of failovers. |
+
+`Origin`, which conversions left behind, keeps the public version. Playback paths carry creation times, which the record copies. The stored objects and the manifest are transferred, because another release might remux to other bytes.
+
+## States, not operations
+
+The change log only names IDs. The mirror reads a snapshot of each, and `videostate.Mirror` makes one step toward it in each transaction: purges, the delete, restrictions, and then the version.
+Retries, a comparison and a failback are then the same code.
+
+A snapshot can arrive late, and would undo a takedown. Three designs against that:
+
+| Option | Result |
+| --- | --- |
+| Compare-and-swap on the standby's state | A snapshot that changes nothing leaves no trace, so an older one still applies after it. |
+| The source's revision in a key of each video | Doubles the keys, and would need markers. |
+| **That key for 10 minutes, and a ticket that lasts 5** | Chosen. The standby issues the ticket before the snapshot is read. The key expires like a receipt, so it needs no collector. |
+
+A transfer may take hours, so its snapshot follows its objects.
+
+## The role
+
+It must survive a rebuild, or a rebuilt standby would accept writes and serve without a lease. It is stored in the deny list of a reserved ID, which already has ordered markers, backups and pending writes.
+Each shard has a copy on which writes are conditional, so a promotion is a fence and costs a write no read.
+
+## The lease
+
+A standby cannot tell a dead primary from a cut link. With a lease of seconds it would stop just when it is needed; without one it could miss a takedown for ever. An hour leaves time to promote it.
+The lease advances only when the settings of all changed videos are applied. One video that keeps failing therefore ends it, which is deliberate.
+
+## Failback
+
+The former primary's log may be gone, so the merge compares states. Mirrored records keep the source's commit orders, which makes an order after the promotion the mark of a local write.
+Copying only from the new primary was rejected: it would undo the old one's last deletes and hides.
+
+## What the schedules found
+
+The real mirror runs between two catalogs in virtual time, with lost, repeated and late requests, killed processes, and two promotions behind a partition. The first 80 schedules found:
+
+- A delete on the new primary spared a video that the former one had replaced later.
+- A merge request that arrived 20 s late repeated a withdrawal which a client had ended.
+- An undelete served a purged version until the next transaction.
+- A conflict was reported only in a response, which could be lost. It is now in the change log.
+
+Real clusters found one more: a mirrored delete did not store its order, so the video counted as erased.
+Of 20 schedules, 5 fail without the order of snapshots, 16 without the fence, and 19 if `--wait-mirrored` ignores pending videos.
