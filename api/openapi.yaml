@@ -833,6 +833,26 @@ paths:
         "2XX": {description: The node is active.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/nodes/{name}/disk-drain:
+    parameters:
+      - {$ref: "#/components/parameters/NodeName"}
+      - {name: path, in: query, required: true, description: A data directory of the node., schema: {type: string}}
+    post:
+      operationId: drainDisk
+      summary: Move everything on one disk to the node's other disks
+      description: 409 if they lack the room, another disk of the node is being drained, or the node is down.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      responses:
+        "202": {description: The disk's state becomes drained when it is empty.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: undrainDisk
+      summary: Let a disk accept copies again
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      responses:
+        "2XX": {description: The disk is in service.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes/{name}/maintenance:
     parameters: [{$ref: "#/components/parameters/NodeName"}]
     put:
@@ -1556,7 +1576,7 @@ components:
             type: object
             properties:
               path: {type: string}
-              state: {type: string, enum: [healthy, full, read-only, hung, failed]}
+              state: {type: string, enum: [healthy, full, read-only, hung, failed, draining, drained]}
               used_bytes: {type: integer, format: int64}
               free_bytes: {type: integer, format: int64}
               writable: {type: boolean}

@@ -74,6 +74,8 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"DELETE /v1/nodes/{name}/drain":   s.writeSettingOnce(http.StatusNoContent, s.Admin.UndrainNode),
 		"PUT /v1/nodes/{name}/injection":  s.writeSettingOnce(http.StatusOK, s.Admin.PutInjection),
 
+		"POST /v1/nodes/{name}/disk-drain":    s.writeSettingOnce(http.StatusAccepted, s.Admin.DrainDisk),
+		"DELETE /v1/nodes/{name}/disk-drain":  s.writeSettingOnce(http.StatusNoContent, s.Admin.UndrainDisk),
 		"PUT /v1/nodes/{name}/maintenance":    s.writeSettingOnce(http.StatusOK, s.Admin.StartMaintenance),
 		"DELETE /v1/nodes/{name}/maintenance": s.writeSettingOnce(http.StatusNoContent, s.Admin.EndMaintenance),
 		"PUT /v1/zones/{zone}/maintenance":    s.writeSettingOnce(http.StatusOK, s.Admin.StartMaintenance),
