@@ -35,6 +35,9 @@ func (s *Server) loadStatus(ctx context.Context, timeout time.Duration) (*api.St
 	} else if status.Durability.Stale && status.Rebuild == nil {
 		status.Health.Conditions = append(status.Health.Conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk are not counted yet"})
 	}
+	if s.ListSiteConditions != nil {
+		conditions = append(conditions, s.ListSiteConditions()...)
+	}
 	status.Health = control.NewHealth(append(conditions, status.Health.Conditions...))
 	status.Health.Leaderless, status.Health.CatalogUnavailable = err != nil, !hasQuorum
 	return status, err
