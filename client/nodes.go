@@ -53,6 +53,16 @@ func (c *Client) UndrainNode(ctx context.Context, name string) error {
 	return c.callJSON(ctx, request{method: http.MethodDelete, path: formatNodePath(name, "/drain")}, nil, nil)
 }
 
+// DrainDisk starts to move everything in one data directory to its node's others. Its state becomes api.DiskDrained.
+func (c *Client) DrainDisk(ctx context.Context, name, path string) error {
+	return c.callJSON(ctx, request{method: http.MethodPost, path: formatNodePath(name, "/disk-drain?path="+url.QueryEscape(path))}, nil, nil)
+}
+
+// UndrainDisk lets a draining or drained data directory accept copies again.
+func (c *Client) UndrainDisk(ctx context.Context, name, path string) error {
+	return c.callJSON(ctx, request{method: http.MethodDelete, path: formatNodePath(name, "/disk-drain?path="+url.QueryEscape(path))}, nil, nil)
+}
+
 // RemoveNode removes a node from the registry. A storage node must be drained first.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.callJSON(ctx, request{method: http.MethodDelete, path: formatNodePath(name, "")}, nil, nil)

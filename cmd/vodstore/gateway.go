@@ -11,10 +11,14 @@ import (
 )
 
 type gatewayCommand struct {
-	gateway.Config `embed:""`
+	gateway.Config    `embed:""`
+	RequireEncryption bool `help:"Refuse to start unless --spool-dir is on dm-crypt."`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
+	if err := checkEncrypted(c.RequireEncryption, string(c.SpoolDir)); err != nil {
+		return err
+	}
 	if err := c.ResolveMemory(); err != nil {
 		return err
 	}

@@ -9,9 +9,13 @@ import (
 )
 
 type metadataCommand struct {
-	server.Config `embed:""`
+	server.Config     `embed:""`
+	RequireEncryption bool `help:"Refuse to start unless --data-dir is on dm-crypt."`
 }
 
 func (c *metadataCommand) Run(ctx context.Context) error {
+	if err := checkEncrypted(c.RequireEncryption, c.DataDir); err != nil {
+		return err
+	}
 	return server.Run(ctx, c.Config)
 }

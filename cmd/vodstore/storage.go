@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/sovira/vodstore/internal/platform/autotune"
+	"github.com/sovira/vodstore/internal/platform/encryption"
 	"github.com/sovira/vodstore/internal/storage"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
@@ -59,4 +60,12 @@ func (c *storageFormatCommand) Run() error {
 		}
 	}
 	return nil
+}
+
+// checkEncrypted applies --require-encryption to a directory without which a node does not start.
+func checkEncrypted(isRequired bool, directory string) error {
+	if !isRequired {
+		return nil
+	}
+	return encryption.CheckDirectory(directory)
 }

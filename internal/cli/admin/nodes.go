@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -19,8 +20,8 @@ import (
 // NodeCommand is `vodstore node`.
 type NodeCommand struct {
 	List    nodeListCommand    `cmd:"" default:"withargs" help:"List the nodes with their load and fitted service models."`
-	Drain   nodeDrainCommand   `cmd:"" help:"Move every fragment off a storage node."`
-	Undrain nodeUndrainCommand `cmd:"" help:"Let a draining or drained node accept fragments again."`
+	Drain   nodeDrainCommand   `cmd:"" help:"Move every fragment off a storage node, or off one of its disks."`
+	Undrain nodeUndrainCommand `cmd:"" help:"Let a draining or drained node or disk accept fragments again."`
 	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained storage node, or a stopped gateway or controller."`
 	Inject  nodeInjectCommand  `cmd:"" help:"Set a storage node's artificial service time, for experiments."`
 
@@ -68,7 +69,9 @@ func formatNodeDetail(node api.Node) string {
 		details = append(details, "in maintenance until "+node.MaintenanceUntil.Format(time.RFC3339))
 	}
 	for _, disk := range node.Disks {
-		if !disk.Writable {
+		if disk.State == api.DiskDraining {
+			details = append(details, "disk "+disk.Detail)
+		} else if !disk.Writable {
 			details = append(details, fmt.Sprintf("disk %s: %s", disk.Path, cmp.Or(string(disk.State), disk.Detail)))
 		}
 	}
@@ -89,11 +92,15 @@ func (t *nodeTarget) report(action string, err error) error {
 
 type nodeDrainCommand struct {
 	Target nodeTarget `embed:""`
-	Wait   bool       `help:"Return once the node is drained."`
+	Disk   *string    `env:"-" placeholder:"PATH" help:"Drain only this data directory, to the node's other disks."`
+	Wait   bool       `help:"Return once the node or disk is drained."`
 	Force  bool       `env:"-" help:"Drain even if uploads would stop, or videos would depend on one zone."`
 }
 
 func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) error {
+	if c.Disk != nil {
+		return c.drainDisk(ctx, connection)
+	}
 	accepted := api.DrainRiskNone
 	if c.Force {
 		accepted = api.DrainRiskUploads
@@ -126,11 +133,45 @@ func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) e
 	}
 }
 
+func (c *nodeDrainCommand) drainDisk(ctx context.Context, connection *client.Client) error {
+	if err := connection.DrainDisk(ctx, c.Target.Name, *c.Disk); err != nil || !c.Wait {
+		return c.Target.report(fmt.Sprint("draining disk ", *c.Disk), err)
+	}
+	wasDraining := false // The list may not show the drain at first.
+	for ticks := time.Tick(time.Second); ; <-ticks {
+		nodes, err := connection.ListNodes(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(nodes, func(node api.Node) bool {
+			return node.Name == c.Target.Name && node.Role == string(cluster.RoleStorage)
+		})
+		if index < 0 {
+			return fmt.Errorf("node %s was removed before its disk was drained", c.Target.Name)
+		}
+		for _, disk := range nodes[index].Disks {
+			switch {
+			case disk.Path != path.Clean(*c.Disk) || nodes[index].Down:
+			case disk.State == api.DiskDrained:
+				return c.Target.report(fmt.Sprint("drained disk ", *c.Disk), nil)
+			case disk.State == api.DiskDraining:
+				wasDraining = true
+			case wasDraining || disk.State.IsUnavailable():
+				return fmt.Errorf("the drain of disk %s has ended early: its state is %s", disk.Path, disk.State)
+			}
+		}
+	}
+}
+
 type nodeUndrainCommand struct {
 	Target nodeTarget `embed:""`
+	Disk   *string    `env:"-" placeholder:"PATH" help:"End the drain of this data directory instead."`
 }
 
 func (c *nodeUndrainCommand) Run(ctx context.Context, connection *client.Client) error {
+	if c.Disk != nil {
+		return c.Target.report(fmt.Sprint("undrained disk ", *c.Disk), connection.UndrainDisk(ctx, c.Target.Name, *c.Disk))
+	}
 	return c.Target.report("active", connection.UndrainNode(ctx, c.Target.Name))
 }
 
