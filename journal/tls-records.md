@@ -55,6 +55,6 @@ With `--audiences overload`, 6,000 HTTP/2 viewers started under admission on 2 c
 
 | Target | Measured | Cause |
 | --- | --- | --- |
-| 64 kB at half the time | Unchanged | The gateway's profile is flat. Two hops' system calls take about 30% and encryption 13%, and no other step over 6%. |
+| 64 kB at half the time | No gain; see [the corrected benchmark](byte-path-baseline.md#correction-these-streams-were-too-fast-for-windows) | The gateway's profile is flat. Two hops' system calls take about 30% and encryption 13%, and no other step over 6%. |
 | HTTP/2 at 1.25 times HTTPS | 1.13-1.39 for all processes | `net/http` starts a goroutine for each frame of 16 KiB, also in Go 1.28rc1. |
 | Four uploads at 1.5 times MinIO | 0.8-1.2 | On tmpfs, the gateway spends 35% in the spool's page cache and 15% in SHA-256, and the nodes over half in allocating and writing pages. |
