@@ -48,12 +48,13 @@ Copying only from the new primary was rejected: it would undo the old one's last
 
 ## What the schedules found
 
-The real mirror runs between two catalogs in virtual time, with lost, repeated and late requests, killed processes, and two promotions behind a partition. The first 80 schedules found:
+The real mirror runs between two catalogs in virtual time, with lost, repeated and late requests, killed processes, and two promotions behind a partition. The schedules found:
 
 - A delete on the new primary spared a video that the former one had replaced later.
 - A merge request that arrived 20 s late repeated a withdrawal which a client had ended.
 - An undelete served a purged version until the next transaction.
 - A conflict was reported only in a response, which could be lost. It is now in the change log.
+- A hide on the new primary that found the file hidden left no trace, so the merge applied an earlier publish of the former one. Such takedowns are now committed once after a promotion.
 
 Real clusters found one more: a mirrored delete did not store its order, so the video counted as erased.
 Of 20 schedules, 5 fail without the order of snapshots, 16 without the fence, and 19 if `--wait-mirrored` ignores pending videos.

@@ -388,7 +388,8 @@ func (s *session) newCheckpointWriter(site Site) func(context.Context) (bool, er
 		progress := s.copyProgress()
 		compared := *progress
 		compared.TakedownsAt, compared.SourceTime, compared.CaughtUpAt = time.Time{}, time.Time{}, time.Time{}
-		if reflect.DeepEqual(compared, saved) && time.Since(savedAt) < idleCheckpointInterval {
+		// A checkpoint with many IDs is large, and the catalog keeps each for minutes.
+		if age := time.Since(savedAt); age < idleCheckpointInterval && (reflect.DeepEqual(compared, saved) || age < time.Duration(len(progress.Pending))*time.Millisecond) {
 			return false, nil
 		} else if err := site.PutMirrorProgress(ctx, progress); err != nil {
 			return false, fmt.Errorf("store the checkpoint: %w", err)

@@ -165,7 +165,9 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 			s.uploads[id] = append(s.uploads[id], record)
 		}
 	case "delete":
-		err = store.DeleteVideo(ctx, id)
+		if err = store.DeleteVideo(ctx, id); errors.Is(err, kv.ErrNotFound) { // The API acknowledges that too.
+			err = nil
+		}
 	case "undelete":
 		_, err = store.UndeleteVideo(ctx, id, nil)
 	case "rollback":
@@ -336,8 +338,11 @@ func (s *simulation) checkMerge(id string, promotedAt time.Time, former, promote
 			}
 		}
 	}
-	if lastWrite := append([]string{""}, promotedWrites...)[len(promotedWrites)]; lastWrite == "upload" {
+	switch lastWrite := append([]string{""}, promotedWrites...)[len(promotedWrites)]; {
+	case lastWrite == "upload":
 		require.Equal(s, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)
+	case lastWrite == "withdraw", lastWrite == "delete" && !slices.Contains(formerWrites, "upload"):
+		require.NotContains(s, merged, "IsWithdrawn:false", "the merge has undone the new primary's takedown of video %s", id)
 	}
 	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })
 	if isChanged && strings.Fields(former)[0] != strings.Fields(merged)[0] && (former != "absent" || !slices.Contains(promotedWrites, "upload")) {

@@ -23,6 +23,8 @@ import (
 const (
 	pollInterval = time.Second
 	pollTimeout  = time.Second
+	// progressInterval separates the reads of the checkpoints, which can be large, unless a lease is about to end.
+	progressInterval = 10 * time.Second
 	// firstPollTimeout bounds the wait of a request for a gateway that has just started.
 	firstPollTimeout = 3 * time.Second
 	// Health warns beyond these lags.
@@ -49,7 +51,7 @@ type Monitor struct {
 
 type knownState struct {
 	catalog.SiteState
-	leaseEnd time.Time
+	leaseEnd, readAt time.Time
 	// mirrors has the one that runs for each target.
 	mirrors map[string]mirror
 }
@@ -96,6 +98,9 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if known := m.known.Load(); known != nil && known.Revision == state.Revision && time.Since(known.readAt) < progressInterval && (!known.IsStandby || known.leaseEnd.Sub(m.catalog.Now()) > 2*progressInterval) {
+		return nil
+	}
 	list, err := listProgress(ctx, m.catalog)
 	if err != nil {
 		return err
@@ -106,7 +111,7 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 	if previous != nil && previous.Revision > state.Revision {
 		return nil
 	}
-	known := &knownState{SiteState: state, leaseEnd: getLeaseEnd(list, m.clusterID, &state), mirrors: selectActiveMirrors(list, m.clusterID, &state)}
+	known := &knownState{SiteState: state, readAt: time.Now(), leaseEnd: getLeaseEnd(list, m.clusterID, &state), mirrors: selectActiveMirrors(list, m.clusterID, &state)}
 	if m.known.Store(known); previous == nil {
 		close(m.loaded)
 	}

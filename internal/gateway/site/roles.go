@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
@@ -36,6 +38,8 @@ type Server struct {
 	*Monitor
 	Videos         *service.Service
 	GetSigningKeys func() signing.Keys
+
+	progressReads singleflight.Group
 }
 
 // GetSite implements GET /v1/site.
@@ -175,7 +179,8 @@ func (s *Server) GetMirrorState(writer http.ResponseWriter, request *http.Reques
 	waitContext, cancel := context.WithTimeout(ctx, mirrorWaitTimeout)
 	defer cancel()
 	for isWaiting := true; isWaiting; isWaiting = !state.IsMirrored && wait.Sleep(waitContext, mirrorPollInterval) {
-		list, err := listProgress(ctx, s.catalog)
+		shared, err, _ := s.progressReads.Do("", func() (any, error) { return listProgress(context.WithoutCancel(ctx), s.catalog) })
+		list, _ := shared.([]api.MirrorProgress)
 		if err != nil {
 			return err
 		} else if !slices.ContainsFunc(list, s.isOutgoing) {

@@ -24,7 +24,13 @@ func (c *Catalog) EditAvailability(ctx context.Context, id string, precondition 
 		if err := edit(&availability); err != nil {
 			return nil, next, err
 		}
-		if next, err = state.prepareCommand(c.newCommand(ctx, videostate.SetAvailability{Availability: availability}, precondition)); next.change != nil {
+		action := videostate.SetAvailability{Availability: availability}
+		if !availability.IsZero() && availability.Equal(state.Current.Availability) {
+			if action.IsForced, err = c.getShard(id).precedesPromotion(ctx, state.Current.GetCommitOrder()); err != nil {
+				return nil, next, err
+			}
+		}
+		if next, err = state.prepareCommand(c.newCommand(ctx, action, precondition)); next.change != nil {
 			err = c.getShard(id).addMarkerRepair(ctx, next.change, next.Current.Reference())
 		}
 		return state, next, err

@@ -114,6 +114,11 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 		}
 		action.IsStateOutdated, action.Order = true, schema.EncodeTime(d.Now().Add(takedownOrderMargin))
 	}
+	if !action.MayLackVersions && state.Current == nil {
+		if action.MayLackVersions, err = d.getShard(d.id).precedesPromotion(ctx, state.GetLastOrder()); err != nil {
+			return nil, err
+		}
+	}
 	command := d.newCommand(ctx, action, d.precondition)
 	next, err := state.prepareCommand(command)
 	if next.change == nil {

@@ -70,6 +70,8 @@ type FileEdit struct {
 	DenyList video.DenyList
 	// CanExtendDenyList means that all nodes read the list. Otherwise a hide must change the patterns of each version.
 	CanExtendDenyList bool
+
+	rewritesDenyList bool
 }
 
 // GetCurrentPatterns returns the current version of id and its patterns, at one revision.
@@ -151,7 +153,7 @@ func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition vide
 // changesDenyList creates a list with the first edit, even an empty one, so that later hides are known to be on it.
 func (e *FileEdit) changesDenyList(changesPatterns bool) bool {
 	if stored := e.Versions[0].GetDenyList(); stored.Sequence > 0 {
-		return !e.DenyList.HasSameContent(stored)
+		return e.rewritesDenyList || !e.DenyList.HasSameContent(stored)
 	}
 	return e.CanExtendDenyList && (changesPatterns || len(e.DenyList.Entries) > 0)
 }
@@ -215,7 +217,12 @@ func (c *Catalog) prepareFileChange(ctx context.Context, id string, files *FileE
 	return next, laterBatches, nil
 }
 
-func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) error {
+func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) (err error) {
+	if stored := files.Versions[0].GetDenyList(); len(stored.Entries) > 0 && files.DenyList.HasSameContent(stored) {
+		if files.rewritesDenyList, err = c.getShard(id).precedesPromotion(ctx, stored.ChangeOrder); err != nil {
+			return err
+		}
+	}
 	next, laterBatches, err := c.prepareFileChange(ctx, id, files, conditions)
 	if err != nil {
 		return err

@@ -160,6 +160,16 @@ func (s *shard) requireSite(ctx context.Context, check func(SiteState) error) (_
 	return kv.HasRevision(schema.SiteFenceKey, known.fenceRevision), check(known.SiteState)
 }
 
+// precedesPromotion reports whether this site was promoted after order. A takedown that finds nothing to change must then
+// be recorded, or a merge would take a publication on the former primary for the last write. It must run within runConfirmed.
+func (s *shard) precedesPromotion(ctx context.Context, order uint64) (bool, error) {
+	known, err := s.loadSite(ctx)
+	if err != nil {
+		return false, err
+	}
+	return !known.IsStandby && known.PeerID != "" && order < schema.EncodeTime(known.Since), nil
+}
+
 // listSiteConditions returns those of a change by the actor of ctx. A standby accepts the removal of retained versions, and takedowns during a rebuild.
 func (s *shard) listSiteConditions(ctx context.Context, next *change) ([]clientv3.Cmp, error) {
 	if len(next.changes) == 0 || next.isMirrored || getActor(ctx) == (video.Actor{}) || getHistory(ctx) == nil {

@@ -158,7 +158,7 @@ func (a Adopt) apply(t *transition) error {
 func (a SetAvailability) apply(t *transition) error {
 	if t.Current == nil {
 		return fmt.Errorf("video %q: %w", t.ID, ErrNotFound)
-	} else if err := t.Precondition.Check(t.Current); err != nil || a.Availability.Equal(t.Current.Availability) {
+	} else if err := t.Precondition.Check(t.Current); err != nil || a.Availability.Equal(t.Current.Availability) && !a.IsForced {
 		return err
 	}
 	changed := *t.Current

@@ -79,7 +79,11 @@ type Adopt struct {
 }
 
 // SetAvailability changes the period of all versions.
-type SetAvailability struct{ Availability video.Availability }
+type SetAvailability struct {
+	Availability video.Availability
+	// IsForced commits it even if it is unchanged.
+	IsForced bool
+}
 
 // Delete takes all versions down. Those that it does not move to the trash remain for a Remove, except the current one.
 type Delete struct {

@@ -9,6 +9,9 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
+// maxDeleteAge keeps the record of a mirrored delete, which expires by its order, for longer than the trash.
+const maxDeleteAge = 20 * 24 * time.Hour
+
 // Snapshot is what one site tells another about an ID (journal/second-site.md). Its versions have the sender's names.
 type Snapshot struct {
 	ID string `cbor:"1,keyasint"`
@@ -80,7 +83,7 @@ func (a Mirror) apply(t *transition) error {
 		deleted.Availability = deleted.Availability.Intersect(a.Source.DeletedAvailability) // An undelete after a promotion must not publish it.
 		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemoved(deleted.Version) && len(a.Source.Versions) > 0
 		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
-		return Delete{TrashRetention: a.RetainFor, Order: max(1, a.Source.DeletionOrder)}.apply(t)
+		return Delete{TrashRetention: a.RetainFor, Order: max(schema.EncodeTime(t.Now.Add(-maxDeleteAge)), a.Source.DeletionOrder)}.apply(t)
 	case source == nil:
 	case a.isCopyOf(t, source):
 		a.setCurrent(t, OperationUpload, *a.Copy, source)
