@@ -48,6 +48,7 @@ type PortableWindow struct {
 	Copies        []video.Copy
 	Age           time.Duration
 	IsInterrupted bool
+	Hit           model.DiskWork `cbor:",omitzero"`
 }
 
 func (l *Layout) exportWindow(readerID uint32, objectIndex int) *PortableWindow {
@@ -56,7 +57,7 @@ func (l *Layout) exportWindow(readerID uint32, objectIndex int) *PortableWindow 
 	if !found {
 		return nil
 	}
-	return &PortableWindow{First: known.first, End: known.end, Copies: known.copies, Age: now.Sub(known.usedAt), IsInterrupted: known.isInterrupted}
+	return &PortableWindow{First: known.first, End: known.end, Copies: known.copies, Age: now.Sub(known.usedAt), IsInterrupted: known.isInterrupted, Hit: known.hit}
 }
 
 // ImportWindow remembers the window of an Assignment or of its result, which may be nil.
@@ -64,7 +65,7 @@ func (l *Layout) ImportWindow(readerID uint32, window *PortableWindow) {
 	if window != nil {
 		l.windows.add(knownWindow{
 			readerID: readerID, first: window.First, end: window.End, copies: window.Copies,
-			usedAt: time.Now().Add(-window.Age), isInterrupted: window.IsInterrupted,
+			usedAt: time.Now().Add(-window.Age), isInterrupted: window.IsInterrupted, hit: window.Hit,
 		})
 	}
 }

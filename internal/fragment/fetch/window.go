@@ -42,6 +42,8 @@ type knownWindow struct {
 	usedAt     time.Time
 	// isInterrupted means that a holder has been replaced. It may return, so each later read collects reports.
 	isInterrupted bool
+	// hit is the work of each object, if flash or assigned memory holds the window.
+	hit model.DiskWork
 }
 
 // knownWindows lets the later reads of a window skip the reports.
@@ -86,6 +88,9 @@ func (o *operation) selectWindowCopies(ctx context.Context, count int) []selecti
 			isIntact := (len(selected) == count && !known.isInterrupted || isReplica(selected)) && !o.isWindowLost(known)
 			if isIntact && o.objectIndex < known.end {
 				o.setWindow(known.first, known.end)
+				if o.work = known.hit; o.priority.Work != nil {
+					*o.priority.Work = o.work
+				}
 				return selected
 			}
 			o.window.isInterrupted = o.objectIndex < known.end
@@ -193,6 +198,11 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 	if o.work != (model.DiskWork{}) {
 		o.work.WindowLength, o.work.IsReplica = 1+len(o.read.FollowingLengths), isReplica(selected)
 		o.work.HasAlternative = o.work.IsReplica && len(o.appendReplicas(nil)) > 1
+	}
+	// Such a window is as long as the cached range, and most readers leave it early. Its objects count as they are read.
+	if o.window.hit = (model.DiskWork{}); o.work.Operations == 0 && o.work.FlashShare > 0 {
+		o.work.WindowLength = 1
+		o.window.hit = o.work
 	}
 	if o.priority.Work != nil {
 		*o.priority.Work = o.work
