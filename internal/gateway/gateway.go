@@ -50,7 +50,7 @@ type Config struct {
 	node.Config `embed:""`
 
 	HTTPListen           string          `name:"http-listen" required:"" help:"host:port for players and API clients."`
-	S3Listen             string          `name:"s3-listen" help:"host:port for S3 clients and encoders. By default there is no S3 endpoint."`
+	S3Listen             string          `name:"s3-listen" env:"VODSTORE_S3_LISTEN" help:"host:port for S3 clients and encoders. By default there is no S3 endpoint."`
 	TLSCertificate       string          `name:"tls-certificate" type:"existingfile" and:"tls" help:"PEM certificate chain; serves HTTPS on --http-listen and --s3-listen. Reread every second."`
 	TLSKey               string          `name:"tls-key" type:"existingfile" and:"tls" help:"PEM private key of --tls-certificate."`
 	SpoolDir             spool.Directory `required:"" type:"path" help:"Directory for uploads in progress and for responses to slow viewers."`

@@ -16,7 +16,7 @@ type Config struct {
 	Endpoint     *url.URL      `default:"https://s3.amazonaws.com" env:"VODSTORE_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3 server. Default: Amazon S3."`
 	Region       string        `env:"VODSTORE_REGION,AWS_REGION" help:"Region of the bucket. Default: ask the server."`
 	InstanceRole bool          `help:"Use the IAM role of this machine or pod instead of AWS_ACCESS_KEY_ID or ~/.aws/credentials."`
-	RetryTimeout time.Duration `name:"s3-retry-timeout" default:"2m" help:"How long a request to a busy or unreachable S3 server is repeated."`
+	RetryTimeout time.Duration `name:"s3-retry-timeout" env:"VODSTORE_S3_RETRY_TIMEOUT,VODSTORE_S_3_RETRY_TIMEOUT" default:"2m" help:"How long a request to a busy or unreachable S3 server is repeated."`
 }
 
 // Bucket is the part of a bucket under one prefix. It implements discovery.Source.
