@@ -115,6 +115,7 @@ func TestTakedownsReachTheStandbyOrEndItsLease(t *testing.T) {
 	require.NoError(t, primary.client.DeleteVideo(ctx, "deleted"))
 	standby.waitForStatus(segments["deleted"], http.StatusServiceUnavailable)
 	require.Equal(t, http.StatusServiceUnavailable, standby.getStatus(records["kept"].PlaybackPath))
+	require.Contains(t, fmt.Sprint(must(standby.client.GetStatus(ctx)).Health), "this standby refuses viewers")
 	standby.link.isCut.Store(false)
 	standby.waitForStatus(segments["kept"], http.StatusOK)
 	standby.waitForStatus(segments["deleted"], http.StatusNotFound)
@@ -222,4 +223,6 @@ func TestTargetWithVideosIsOnlyTakenOverOnRequest(t *testing.T) {
 	require.Equal(t, shared.Version, settings["shared"].Version)
 	require.Equal(t, own.Version, settings["own"].Version, "absence deletes nothing")
 	require.Contains(t, target.requireCommand("trash", "list", "--json"), overwritten.Version)
+	source.requireCommand("site", "forget", target.getSite().ClusterID)
+	require.True(t, client.HasStatus(source.client.WaitUntilMirrored(t.Context(), "shared"), http.StatusConflict))
 }
