@@ -89,6 +89,34 @@ func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range
 	return planned
 }
 
+// omitSavings returns the changes that are worth making while the budget has room. A replica under the threshold
+// is still useful, and the threshold may be wrong, so only one whose ranges have another of its kind is removed.
+func (c changes) omitSavings(version assessedVersion) (kept changes) {
+	if version.views == 0 { // It has been replaced.
+		return c
+	}
+	if c.countAddedBytes(version.Placement) >= 0 {
+		kept.additions = c.additions
+	}
+	remaining := slices.DeleteFunc(slices.Clone(version.Extras), func(extra video.Copy) bool {
+		return slices.Contains(c.removals, extra) || slices.ContainsFunc(kept.additions, func(next addition) bool { return next.replaced == extra })
+	})
+	for _, next := range kept.additions {
+		remaining = append(remaining, next.target)
+	}
+	for _, removed := range c.removals {
+		isLost := func(part replica.Range) bool {
+			return containsRange(removed, part.Objects) && !slices.ContainsFunc(remaining, func(other video.Copy) bool {
+				return other.IsAlternate() == removed.IsAlternate() && containsRange(other, part.Objects)
+			})
+		}
+		if !slices.ContainsFunc(version.ranges, isLost) {
+			kept.removals = append(kept.removals, removed)
+		}
+	}
+	return kept
+}
+
 func isSubset(part, whole video.Copy) bool {
 	for covered := range part.Objects.Ranges() {
 		if !containsRange(whole, covered) {

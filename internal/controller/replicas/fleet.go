@@ -19,13 +19,17 @@ const (
 	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
 	// While the space is being filled, disksPerViewedTask disks share a task for a video with views, however busy they are.
 	disksPerViewedTask = 8
-	maxConcurrentTasks = 512
+	maxConcurrentTasks = 2048
 )
 
 // fleetSummary describes the storage nodes. The counts and the means are of those that are up.
 type fleetSummary struct {
 	nodeCount, diskCount int
-	lostNodeCount        int
+	// stayingNodeCount includes those that are down, so that an outage or a restart changes no ranking.
+	stayingNodeCount int
+	// hasSpaceReports means that at least half of those have reported their disks.
+	hasSpaceReports bool
+	lostNodeCount   int
 	// spaceBytes and replicaBytes are the results of sumSpaceBytes.
 	spaceBytes, replicaBytes float64
 	hasNodeWithoutEviction   bool
@@ -80,13 +84,15 @@ func (f *fleetSummary) estimateSpeed(server *health.Server) float64 {
 
 func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary) {
 	fleet.savedDisk = savedDisk
-	slowNodeCount := 0
+	slowNodeCount, reportCount := 0, 0
 	var slowDisks []model.Disk
 	fleet.spaceBytes, fleet.replicaBytes = sumSpaceBytes(view)
 	for _, server := range view.Registered {
 		fleet.hasNodeWithoutEviction = fleet.hasNodeWithoutEviction || server.FormatLevel < evictionFormatLevel
 		if server.Level == health.Lost || server.IsLeaving() {
 			fleet.lostNodeCount++
+		} else if fleet.stayingNodeCount++; len(server.Status.Disks) > 0 {
+			reportCount++
 		}
 		if !server.IsUp() {
 			continue
@@ -101,6 +107,7 @@ func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary
 		}
 	}
 	fleet.disk, fleet.prefersWindows = model.AverageDisks(slowDisks), 2*slowNodeCount > fleet.nodeCount
+	fleet.hasSpaceReports = 2*reportCount >= fleet.stayingNodeCount
 	if fleet.utilization >= minLoadedUtilization {
 		fleet.loadedSecondsPerByte = fleet.disk.SecondsPerByte
 	}
@@ -110,6 +117,11 @@ func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary
 		}
 	}
 	return fleet
+}
+
+// estimateStayingDisks takes the nodes that are down to have as many disks as the others.
+func (f *fleetSummary) estimateStayingDisks() float64 {
+	return float64(max(f.stayingNodeCount, 1)) * float64(max(f.diskCount, 1)) / float64(max(f.nodeCount, 1))
 }
 
 func (f *fleetSummary) isSeeking() bool {

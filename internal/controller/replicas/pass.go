@@ -60,6 +60,9 @@ type taskFinder struct {
 	// tasks holds the best of foundCount.
 	tasks      []task
 	foundCount int
+	// savingCount of those only free bytes, which the others may need: they add up to addedBytes.
+	savingCount int
+	addedBytes  int64
 }
 
 func (f *taskFinder) considerVersion(version assessedVersion) {
@@ -70,12 +73,21 @@ func (f *taskFinder) considerVersion(version assessedVersion) {
 	}
 	f.foundCount++
 	next := newTask(&version.Record, version.views)
-	if planned.countAddedBytes(version.Placement) < 0 {
-		next.priority = -1 / (1 + version.views)
+	if addedBytes := planned.countAddedBytes(version.Placement); addedBytes >= 0 {
+		f.addedBytes += addedBytes
+	} else if next.priority = -1 / (1 + version.views); len(planned.omitSavings(version).removals) == 0 {
+		next.isSaving = true
+		f.savingCount++
 	}
 	if f.tasks = append(f.tasks, next); len(f.tasks) == 2*maxPassTasks {
 		f.tasks = keepBestTasks(f.tasks)
 	}
+}
+
+// dropSavings forgets the tasks that only free bytes.
+func (f *taskFinder) dropSavings() {
+	f.tasks = slices.DeleteFunc(f.tasks, func(next task) bool { return next.isSaving })
+	f.foundCount, f.savingCount = f.foundCount-f.savingCount, 0
 }
 
 // canPlaceAddition reports whether some node accepts one of additions. The budget is a sum, so the last ones may fit on none.

@@ -26,6 +26,8 @@ type task struct {
 	reference video.Reference
 	// priority is negative for a task that frees bytes. The tasks at both ends are the most useful.
 	priority float64
+	// isSaving means that it changes nothing unless the budget is spent.
+	isSaving bool
 }
 
 func getTaskReference(record *video.Record) video.Reference {
@@ -36,7 +38,7 @@ func getTaskReference(record *video.Record) video.Reference {
 }
 
 func newTask(record *video.Record, priority float64) task {
-	return task{getTaskReference(record), priority}
+	return task{reference: getTaskReference(record), priority: priority}
 }
 
 func (t task) isViewed() bool { return t.priority >= minViewedPriority }
@@ -80,7 +82,7 @@ func (q *taskQueue) update(edit func()) {
 
 // pushUrgent queues a task that needs no pass and no allowance. A full queue drops the one with the fewest views.
 func (q *taskQueue) pushUrgent(videoID string, views float64) {
-	added := task{video.Reference{ID: videoID}, views}
+	added := task{reference: video.Reference{ID: videoID}, priority: views}
 	q.update(func() {
 		if index, _ := slices.BinarySearchFunc(q.urgent, added, comparePriorities); !q.running[added.reference] && (index > 0 || len(q.urgent) < maxUrgentTasks) {
 			q.urgent = slices.Insert(q.urgent, index, added)

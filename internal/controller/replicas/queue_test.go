@@ -15,7 +15,7 @@ func TestQueueFreesBytesOnlyWhenTheyAreNeeded(t *testing.T) {
 	queue := newTaskQueue()
 	var tasks []task
 	for id, priority := range map[string]float64{"unwatched": -1, "cooling": -0.1, "warm": 5, "hot": 50} {
-		tasks = append(tasks, task{video.Reference{ID: id}, priority})
+		tasks = append(tasks, task{reference: video.Reference{ID: id}, priority: priority})
 	}
 	queue.replacePassTasks(tasks)
 	queue.pushUrgent("hot", 50)
@@ -40,7 +40,7 @@ func TestReplacedVersionFreesItsBytesWhileItsSuccessorNeedsThem(t *testing.T) {
 
 func TestThrottledQueueDelaysOnlyReplacements(t *testing.T) {
 	queue := newTaskQueue()
-	queue.replacePassTasks([]task{{video.Reference{ID: "unwatched"}, -1}, {video.Reference{ID: "warm"}, 5}})
+	queue.replacePassTasks([]task{{reference: video.Reference{ID: "unwatched"}, priority: -1}, {reference: video.Reference{ID: "warm"}, priority: 5}})
 	queue.pushUrgent("upload", 2)
 	for _, expected := range []string{"unwatched", "upload", ""} {
 		started, _ := queue.startTask(taskLimits{count: 10, isSpent: true, isThrottled: true})
@@ -80,7 +80,7 @@ func TestRefillReadsOneShardAndStartsWithItsMostViewedVideo(t *testing.T) {
 
 func TestViewedVideosGoFirstAndRunOnBusyDisks(t *testing.T) {
 	queue := newTaskQueue()
-	queue.replacePassTasks([]task{{video.Reference{ID: "unwatched"}, replica.PriorViews}, {video.Reference{ID: "warm"}, 5}})
+	queue.replacePassTasks([]task{{reference: video.Reference{ID: "unwatched"}, priority: replica.PriorViews}, {reference: video.Reference{ID: "warm"}, priority: 5}})
 	for index := range maxUrgentTasks {
 		queue.pushUrgent(formatVideoID(index), replica.PriorViews)
 	}

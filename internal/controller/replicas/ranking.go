@@ -58,6 +58,8 @@ type ranking struct {
 	threshold, cacheThreshold float64
 }
 
+func (r *ranking) getRankedBytes() int64 { return int64(rankedFraction * float64(r.budgetBytes)) }
+
 // candidate is one replica of one range.
 type candidate struct {
 	replica.Range

@@ -81,6 +81,7 @@ func (o *Optimizer) runPasses(ctx context.Context) {
 		switch waitingCount, _ := o.queue.countTasks(); {
 		case !o.popularity.hasDisk(): // There has never been a replica.
 			o.lastPass.Store(&passResult{ranking: last.ranking, conditions: conditions})
+		case !o.fleet.Load().hasSpaceReports: // The budget would be too low.
 		// A ranking without load has seen no runs, so it would create no replicas.
 		case last.isTruncated() && waitingCount == 0 && conditions == last.conditions && last.ranking.diskLoad > 0 && refillCount < o.scanner.ShardCount():
 			loop.LogFailure(ctx, o.config.Logger, "finding missing read replicas", o.refillQueue(ctx, refillCount, o.newTaskFinder(last.ranking, conditions)))
@@ -119,6 +120,10 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 		return err
 	}
 	ranked.budgetBytes = o.getBudgetBytes(float64(compared.storedBytes)) // The limit is exact, unlike the sample.
+	o.lackingBytes.Store(compared.used.total.bytes + compared.addedBytes - ranked.getRankedBytes())
+	if o.lackingBytes.Load() <= 0 {
+		compared.dropSavings()
+	}
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
 		// Flash writes are limited, so spare room stays unassigned while better replicas may be on their way.
 		minScore := ranked.cacheThreshold

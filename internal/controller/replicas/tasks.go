@@ -62,7 +62,7 @@ func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit
 		limits.viewedCount = fleet.getViewedTaskLimit()
 	}
 	limits.count, limits.isThrottled = max(int(meanLimit), 1), isReplacing && !o.allowance.exceeds(passReserve)
-	limits.isSpent = float64(o.accounts.getCommitted().bytes) > rankedFraction*float64(ranked.budgetBytes)
+	limits.isSpent = o.accounts.getCommitted().bytes > ranked.getRankedBytes()
 	return limits, meanLimit
 }
 
@@ -123,6 +123,10 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 		return nil // The threshold belongs to other counts.
 	}
 	planned := ranked.planChanges(placement, version.ranges, version.views)
+	if o.lackingBytes.Load() <= 0 && o.accounts.getCommitted().bytes+max(0, planned.countAddedBytes(placement)) <= ranked.getRankedBytes() {
+		planned = planned.omitSavings(version)
+	}
+	o.lackingBytes.Add(min(0, planned.countAddedBytes(placement)))
 	for _, removed := range planned.removals {
 		if err := o.removeReplica(ctx, &version, removed, version.estimateUsage(ranked, removed)); err != nil {
 			return err

@@ -76,13 +76,13 @@ func (o *Optimizer) rankCatalog(ctx context.Context, previous ranking, fleet fle
 	const maxScanCount, tolerance = 3, 0.2
 	isClose := func(a, b float64) bool { return math.Abs(a-b) <= tolerance*b }
 	next := previous
-	next.model, next.maxCopyCount = o.popularity.buildModel(), min(max(fleet.nodeCount/3, 1), maxCopyCount)
+	next.model, next.maxCopyCount = o.popularity.buildModel(), min(max(fleet.stayingNodeCount/3, 1), maxCopyCount)
 	for scanCount := 1; ; scanCount++ {
 		totals, scale, err := o.sampleCatalog(ctx, &next)
 		if err != nil {
 			return nil, err
 		}
-		videoCount, diskLoad := max(int(scale*float64(totals.versionCount)), 1), scale*totals.load/float64(max(fleet.diskCount, 1))
+		videoCount, diskLoad := max(int(scale*float64(totals.versionCount)), 1), scale*totals.load/fleet.estimateStayingDisks()
 		// The versions outside the histograms keep their share of both budgets.
 		storedBytes := scale * float64(totals.storedBytes)
 		rankedShare := float64(totals.rankedBytes) / max(storedBytes, 1)

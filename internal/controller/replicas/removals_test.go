@@ -1,0 +1,66 @@
+package replicas
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// countPassTasks runs a pass under the present view.
+func (c *syntheticCatalog) countPassTasks(t *testing.T) int {
+	c.fleet.Store(&fleetState{fleetSummary: summarizeFleet(c.view, hardDisk)})
+	require.NoError(t, c.runPass(t.Context(), c.lastPass.Load().ranking, passConditions{}))
+	return c.lastPass.Load().taskCount
+}
+
+func newFilledCatalog(t *testing.T) *syntheticCatalog {
+	c := newSyntheticCatalog(300, 1, 24)
+	c.config.BudgetFraction = new(0.5)
+	for _, server := range c.view.Registered {
+		setFreeBytes(server, 1e13)
+	}
+	c.applied = c.rankVideos(t, c.lastPass.Load().ranking)
+	return c
+}
+
+func TestNodesThatAreStillStartingCostNoReplicas(t *testing.T) {
+	c := newFilledCatalog(t)
+	for _, server := range c.view.Registered[3:] {
+		server.Level = health.Down
+	}
+	require.Equal(t, c.applied.maxCopyCount, c.rankVideos(t, c.applied).maxCopyCount)
+	require.InEpsilon(t, c.applied.diskLoad, c.rankVideos(t, c.lastPass.Load().ranking).diskLoad, 0.01)
+}
+
+func TestReplicasThatFitInTheBudgetAreNotRemoved(t *testing.T) {
+	c := newFilledCatalog(t)
+	slowDisk := hardDisk // Copying to it pays back for no replica.
+	slowDisk.SecondsPerByte *= 1e6
+	c.popularity.setDisk(slowDisk)
+	c.config.BudgetFraction = new(0.6)
+	c.countPassTasks(t)
+	for _, queued := range c.queue.fromPass {
+		require.Positive(t, queued.priority, "it frees bytes")
+	}
+	c.config.BudgetFraction = new(0.4)
+	c.countPassTasks(t)
+	require.Negative(t, c.queue.fromPass[0].priority)
+}
+
+func TestOnlyRedundantReplicasAreRemovedWhileSpaceIsLeft(t *testing.T) {
+	l := newLibrary(20)
+	l.runPass(0.5)
+	version := l.versions[0]
+	duplicate := version.Extras[0]
+	duplicate.ID += 2
+	version.Extras = append(version.Extras, duplicate)
+	require.Equal(t, changes{removals: []video.Copy{duplicate}}, l.planChanges(version.Placement, version.ranges, version.views).omitSavings(version))
+	version = version.omitReplica(duplicate)
+	l.threshold *= 100
+	planned := l.planChanges(version.Placement, version.ranges, version.views)
+	require.NotEmpty(t, planned.removals)
+	require.Equal(t, changes{}, planned.omitSavings(version))
+}
