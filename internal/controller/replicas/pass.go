@@ -39,8 +39,13 @@ func (v assessedVersion) omitReplica(omitted video.Copy) assessedVersion {
 	return v.replaceExtras(slices.DeleteFunc(slices.Clone(v.Extras), omitted.IsSameFile))
 }
 
+// isPlayable is false for a replaced version and for a staged object.
+func isPlayable(record *video.Record) bool {
+	return record.ExpiresAt.IsZero() && !video.IsStagingID(record.ID)
+}
+
 func needsRuns(placement *video.Placement) bool {
-	return placement.Runs == nil && placement.ExpiresAt.IsZero()
+	return placement.Runs == nil && isPlayable(&placement.Record)
 }
 
 func (o *Optimizer) scanShard(ctx context.Context, shardIndex int, ranked *ranking, visit func(assessedVersion)) error {

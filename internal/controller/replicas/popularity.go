@@ -114,7 +114,7 @@ func (p *popularity) decayCounts(elapsed time.Duration) {
 // estimateViews returns a number proportional to the video's expected future views, in a catalog of
 // videoCount videos. Of the views that were counted before its upload, it gets a typical video's share.
 func (p *popularity) estimateViews(record *video.Record, videoCount int) float64 {
-	if !record.ExpiresAt.IsZero() {
+	if !isPlayable(record) {
 		return 0
 	}
 	p.mutex.RLock()

@@ -30,7 +30,7 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 		committed := map[video.Version]bool{}
 		err := o.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 			// The first pass finds the uploads of the first scan, and orders them by popularity.
-			if committed[reference.Version] = intent.State == catalog.UploadCommitted; committed[reference.Version] && seen != nil && !seen[reference.Version] {
+			if committed[reference.Version] = intent.State == catalog.UploadCommitted; committed[reference.Version] && !video.IsStagingID(reference.ID) && seen != nil && !seen[reference.Version] {
 				o.queue.pushUrgent(reference.ID, o.estimateNewViews(reference.ID))
 			}
 			return nil
