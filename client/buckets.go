@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/url"
 
@@ -50,5 +52,7 @@ func (c *Client) CommitPrefix(ctx context.Context, bucket string, commit api.Com
 	return record, err
 }
 
-// GetToken returns Config.Token, from which S3 credentials are derived.
-func (c *Client) GetToken() string { return c.config.Token }
+// GetS3Keys returns the S3 credentials of Config.Token.
+func (c *Client) GetS3Keys() (accessKeyID, secretAccessKey string) {
+	return api.DeriveS3Keys(fmt.Sprintf("%x", sha256.Sum256([]byte(c.config.Token))))
+}

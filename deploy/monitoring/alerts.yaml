@@ -120,3 +120,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node certificate expires in {{ $value | humanizeDuration }}. Run vodstore credentials renew."
+      - alert: VodstoreStagedObjectsAreOld
+        expr: max(vodstore_gateway_oldest_staged_seconds) > 2 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "S3 objects have been uncommitted for {{ $value | humanizeDuration }}. Run vodstore bucket staged."

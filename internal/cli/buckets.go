@@ -12,7 +12,6 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
-	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // BucketCommand is `vodstore bucket`.
@@ -87,7 +86,7 @@ func (c *bucketKeysCommand) Run(ctx context.Context, connection *client.Client) 
 	if _, err := connection.ListBuckets(ctx); err != nil { // This rejects a wrong token.
 		return err
 	}
-	id, secret := credentials.DeriveS3Keys(credentials.DigestToken(connection.GetToken()))
+	id, secret := connection.GetS3Keys()
 	return c.PrintResult(map[string]string{"access_key_id": id, "secret_access_key": secret}, func(output command.Table) {
 		output.AddRow("export AWS_ACCESS_KEY_ID=" + id)
 		output.AddRow("export AWS_SECRET_ACCESS_KEY=" + secret)

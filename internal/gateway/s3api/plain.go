@@ -38,7 +38,7 @@ func (s *server) servePlainRequest(request fiber.Ctx) error {
 		findConnection(request.RequestCtx().Conn()).register()
 		return request.Next()
 	}
-	accessKeyID, _ := credentials.DeriveS3Keys(credentials.DigestToken(token))
+	accessKeyID, _ := api.DeriveS3Keys(credentials.DigestToken(token))
 	utils.ContextKeyAccount.Set(request, auth.Account{Access: accessKeyID})
 	failure, hasFailed := errors.AsType[s3err.S3Error](s.translateError(s.runPlainRequest(request)))
 	if !hasFailed {

@@ -1,4 +1,4 @@
-package credentials
+package api
 
 import (
 	"crypto/hmac"
@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// DeriveS3Keys returns the S3 credentials of the API token whose DigestToken is digest. SigV4 needs a secret that
+// DeriveS3Keys returns the S3 credentials of the API token whose SHA-256, in hexadecimal, is digest. SigV4 needs a secret that
 // both sides know, and a gateway has only the digest of a scoped token.
 func DeriveS3Keys(digest string) (accessKeyID, secretAccessKey string) {
 	derive := func(purpose string) string {
