@@ -1,9 +1,12 @@
 package main
 
 import (
+	"archive/tar"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -83,17 +86,30 @@ func (h *harness) measureVodstoreLadder(ctx context.Context, files []ladderFile)
 	}); err != nil {
 		return err
 	}
-	var segments []object
-	if err := waitUntilSuccess(ctx, func() error {
-		listed, err := running.startStream(ctx, "ladder")
-		for index, segment := range listed {
-			segments = append(segments, object{running.Gateways[0] + segment.Path, files[index].data})
-		}
-		return err
-	}); err != nil {
+	return running.verifyLadder(ctx, files)
+}
+
+func (v *vodstore) verifyLadder(ctx context.Context, files []ladderFile) error {
+	expected := map[string][]byte{}
+	for _, file := range files {
+		expected[file.name] = file.data[0]
+	}
+	_, url := v.locateVideo("ladder", 0)
+	source, err := openResponse(ctx, http.DefaultClient, http.MethodGet, url, nil, v.authorization...)
+	if err != nil {
 		return err
 	}
-	return runConcurrently(len(segments), ladderConnections, func(index int) error { return segments[index].verify(ctx) })
+	defer source.Close()
+	for archive := tar.NewReader(source); len(expected) > 0; {
+		header, err := archive.Next()
+		if err != nil {
+			return err
+		} else if data, err := io.ReadAll(archive); err != nil || !bytes.Equal(data, expected[header.Name]) {
+			return errors.Join(fmt.Errorf("incorrect bytes in %s", header.Name), err)
+		}
+		delete(expected, header.Name)
+	}
+	return nil
 }
 
 func (h *harness) measureMinIOLadder(ctx context.Context, files []ladderFile) error {

@@ -21,7 +21,10 @@ import (
 
 const (
 	// A pack takes no further write once it has maxPackBytes.
-	maxPackBytes    = 64 << 20
+	maxPackBytes = 64 << 20
+	// A pack waits for further writes up to maxBatchDelay, unless it has fullPackBytes.
+	maxBatchDelay   = 100 * time.Millisecond
+	fullPackBytes   = 16 << 20
 	packObjectBytes = 1 << 20
 	// retryTimeout is how long a write outlasts an outage. Encoders do not repeat a request that has failed.
 	retryTimeout = 50 * time.Second
@@ -34,6 +37,12 @@ type queuedWrite struct {
 	result     chan error
 }
 
+// writeQueue has the writes of one log that await their pack. Store.mutex guards its fields.
+type writeQueue struct {
+	writes   []*queuedWrite
+	hasGrown chan struct{}
+}
+
 // appendToLog returns once operations are durable. The writes that queue behind a pack form the next one, in order.
 func (s *Store) appendToLog(d directory, content *body, operations ...operation) error {
 	return <-s.enqueueWrite(d, content, operations...)
@@ -42,41 +51,63 @@ func (s *Store) appendToLog(d directory, content *body, operations ...operation)
 func (s *Store) enqueueWrite(d directory, content *body, operations ...operation) (result <-chan error) {
 	id, write := d.getLogID(), &queuedWrite{operations: operations, body: content, result: make(chan error, 1)}
 	s.mutex.Lock()
-	if _, isRunning := s.queues[id]; !isRunning {
-		go s.writeQueue(id)
+	defer s.mutex.Unlock()
+	queue := s.queues[id]
+	if queue == nil {
+		queue = &writeQueue{hasGrown: make(chan struct{}, 1)}
+		s.queues[id] = queue
+		go s.drainQueue(id, queue)
 	}
-	s.queues[id] = append(s.queues[id], write)
-	s.mutex.Unlock()
+	queue.writes = append(queue.writes, write)
+	select {
+	case queue.hasGrown <- struct{}{}:
+	default:
+	}
 	return write.result
 }
 
-func (s *Store) writeQueue(id string) {
-	for {
-		batch := s.takeBatch(id)
-		if len(batch) == 0 {
-			return
-		}
+// drainQueue lets the clients of one pack join the next. Otherwise they would alternate with the waiting ones,
+// in twice as many packs. It waits for them no longer than the pack took.
+func (s *Store) drainQueue(id string, queue *writeQueue) {
+	for batch := s.takeBatch(id, queue, 0, 0); len(batch) > 0; {
+		startedAt := time.Now()
 		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, id, batch) })
+		s.mutex.Lock()
+		clientCount := len(batch) + len(queue.writes)
+		s.mutex.Unlock()
 		for _, write := range batch {
 			write.result <- err
 		}
+		batch = s.takeBatch(id, queue, clientCount, min(time.Since(startedAt), maxBatchDelay))
 	}
 }
 
-// takeBatch removes an empty queue.
-func (s *Store) takeBatch(id string) []*queuedWrite {
+// takeBatch waits up to delay for expectedCount writes. It removes an empty queue.
+func (s *Store) takeBatch(id string, queue *writeQueue, expectedCount int, delay time.Duration) []*queuedWrite {
+	timeout := time.After(delay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue, count := s.queues[id], 0
-	for size := int64(0); count < len(queue) && size < maxPackBytes; count++ {
-		if queue[count].body != nil {
-			size += queue[count].body.size
+	for {
+		count, size := 0, int64(0)
+		for ; count < len(queue.writes) && size < maxPackBytes; count++ {
+			if content := queue.writes[count].body; content != nil {
+				size += content.size
+			}
 		}
+		if batch := queue.writes[:count]; count >= expectedCount || size >= fullPackBytes {
+			if queue.writes = queue.writes[count:]; count == 0 {
+				delete(s.queues, id)
+			}
+			return batch
+		}
+		s.mutex.Unlock()
+		select {
+		case <-queue.hasGrown:
+		case <-timeout:
+			expectedCount = 0
+		}
+		s.mutex.Lock()
 	}
-	if s.queues[id] = queue[count:]; count == 0 {
-		delete(s.queues, id)
-	}
-	return queue[:count]
 }
 
 func retryWhileUnavailable(ctx context.Context, attempt func() error) error {

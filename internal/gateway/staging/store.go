@@ -63,7 +63,7 @@ type Store struct {
 
 	mutex sync.Mutex
 	// These are by log ID. Each queue has a goroutine, and each channel is closed at the end of a commit.
-	queues      map[string][]*queuedWrite
+	queues      map[string]*writeQueue
 	commits     map[string]chan struct{}
 	compactions map[string]*time.Timer
 }
@@ -82,7 +82,7 @@ func New(ctx context.Context, config Config) *Store {
 			Weigher:       func(_ string, log *cachedLog) uint32 { return uint32(min(log.entryCount.Load()+2, math.MaxUint32)) },
 		}),
 		packCount: factory.NewCounter(prometheus.CounterOpts{Name: "staged_packs_total", Help: "Batches of S3 writes that this gateway has stored."}),
-		queues:    map[string][]*queuedWrite{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},
+		queues:    map[string]*writeQueue{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},
 	}
 	s.usage.Store(&usage{})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staged_bytes", Help: "Bytes of the cluster's uncommitted S3 objects; 0 without --s3-listen."}, func() float64 {
