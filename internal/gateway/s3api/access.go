@@ -17,6 +17,8 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
+const maxDiscardedBytes = 64 << 20
+
 // Each kind of call needs one of these scopes.
 var (
 	writeScopes  = []credentials.Scope{credentials.ScopeUpload}
@@ -61,6 +63,9 @@ func runCall[T any](s *server, request context.Context, scopes []credentials.Sco
 			actor.Address = connection.RemoteIP().String()
 		}
 		result, err = call(catalog.WithActor(s.ctx, actor))
+		if body := getRawBody(request); err != nil && body != nil { // Some clients read no response while they send.
+			_, _ = io.CopyN(io.Discard, body, maxDiscardedBytes)
+		}
 	}
 	return result, s.translateError(err)
 }
@@ -68,6 +73,15 @@ func runCall[T any](s *server, request context.Context, scopes []credentials.Sco
 func runVoidCall(s *server, request context.Context, scopes []credentials.Scope, call func(context.Context) error) error {
 	_, err := runCall(s, request, scopes, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) })
 	return err
+}
+
+// getRawBody returns nil unless the request has a body that has not been buffered.
+func getRawBody(request context.Context) io.Reader {
+	if buffered, found := request.(interface{ RequestBodyStream() io.Reader }); !found || buffered.RequestBodyStream() == nil {
+		return nil
+	}
+	body, _ := request.Value(string(utils.ContextKeyBodyStream)).(io.Reader)
+	return body
 }
 
 // requestBody refuses a body that ends after the revocation of its token, and attributes failed reads to the client.

@@ -83,7 +83,7 @@ func (s *server) runPlainRequest(request fiber.Ctx) error {
 }
 
 func openPlainBody(request fiber.Ctx) io.Reader {
-	body := request.Request().BodyStream()
+	body := getRawBody(request.RequestCtx())
 	if body == nil {
 		return bytes.NewReader(request.Request().Body())
 	} else if length := request.Request().Header.ContentLength(); length > 0 {
