@@ -1,9 +1,10 @@
 # A CDN that serves five times the site's capacity loses its cache. The disks may read each segment once.
 extends: outage-site.yaml
 viewers: 2100
+cluster: {storage_cache_bytes: 1MB} # half of the catalog on all nodes
 catalog:
   groups:
-    - {videos: 12, length: 10m, zipf: 0.5}
+    - {videos: 20, length: 10m, zipf: 0.5}
 shared_cache: {bytes: 100MB, loss_at: [10s]}
 limits: {admitted_only: true, no_refusals: false}
 windows:

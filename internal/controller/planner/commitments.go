@@ -159,13 +159,13 @@ func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth 
 // computeWatchedShare returns the part of the playing disk work that may still have viewers. The windows of an
 // audience that has left count for a minute longer than its requests, and would seem to be the cost of the next viewers.
 func (p *Planner) computeWatchedShare(playing model.Traffic) float64 {
-	const margin = 2
+	const minMissesPerRequest, margin = 2, 1.25
 	if p.videos.age <= 2*rateTimeConstantSeconds || p.isCongested() {
 		return 1
 	}
-	byRequests := margin * float64(playing.Requests) / max(float64(playing.Misses), 1e-9)
-	byReads := margin * p.videos.readRate / max(p.fleet.unit.countReads(playing), 1e-9)
-	return min(1, max(byRequests, byReads))
+	delivered := p.videos.reads.delivered
+	missesPerRequest := max(minMissesPerRequest, margin*float64(delivered.Misses/(delivered.Requests+1)))
+	return min(1, missesPerRequest*float64(playing.Requests)/max(float64(playing.Misses), 1e-9))
 }
 
 // computePlayingScales corrects the two cases in which the playing traffic is wrong for as long as a

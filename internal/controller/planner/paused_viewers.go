@@ -121,7 +121,7 @@ func (v *pausedViewers) getContinuingDepartureRate() float64 {
 	}
 	rate := min(v.allDepartures.usual, v.allDepartures.shortTerm)
 	rate -= math.Sqrt(rate / (2 * departureLag.Seconds()))
-	return min(v.getDepartureRate(), max(0, rate)/v.playing[len(v.playing)-1].count)
+	return max(0, rate) / max(v.usualCount, v.playing[len(v.playing)-1].count)
 }
 
 // resumeViewers returns the part of count that had not paused.
