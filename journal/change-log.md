@@ -35,3 +35,15 @@ A purge of many versions keeps its own key: it is the state of one unfinished re
 ## Not logged
 
 Moves, repairs and replicas do not change what is served. A rebuild writes no entries.
+
+## Cost
+
+An upload and a delete take as many transactions as before the log: 3 and 2. With 32 clients on 8 cores, alternately with v0.7.0, which also lacks [pending writes](pending-writes.md):
+
+| | v0.7.0 | With the log and the trash |
+| --- | --- | --- |
+| Uploads a second | 173, 186, 221 | 156, 127, 172 |
+| Deletes a second | 268, 368, 425 | 254, 315, 301 |
+| Median delay of the purge events of 3,000 deletes, in s | 16.4, 15.9, 14.1 | 11.6, 11.2; the third run was cut off |
+
+The loss of throughput is about that which pending writes were measured to cost. The log's own share was not isolated.
