@@ -41,6 +41,8 @@ type Mirror struct {
 	Source, Target         Site
 	Parallel               int
 	ShardIndex, ShardCount uint64
+	// MaxPendingCount, unless 0, replaces defaultPendingCount.
+	MaxPendingCount int
 	// Lease is 0 to keep the target's.
 	Lease time.Duration
 	// TakesOver accepts a target with videos that is no standby of the source, and omits the merge of a former primary.

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,9 @@ const (
 	checkpointInterval = 100 * time.Millisecond
 	// idleCheckpointInterval separates the checkpoints that only renew the lease.
 	idleCheckpointInterval = time.Second
-	// maxPendingCount bounds the transfers of the log, those of a comparison, and the videos whose settings have failed.
-	maxPendingCount = 1000
-	// A comparison lists pageSize videos for each process, once there is room for them.
-	pageSize     = 250
-	maxListedIDs = 1000
+	// defaultPendingCount bounds the transfers of the log, those of a comparison, and the videos whose settings have failed.
+	defaultPendingCount = 1000
+	maxListedIDs        = 1000
 )
 
 var errFinished = errors.New("the target has caught up")
@@ -42,6 +41,7 @@ type session struct {
 	sender, receiver Site
 	source, target   *api.Site // at the start
 	pools            transferPools
+	maxPendingCount  int
 	tasks            *errgroup.Group
 
 	mutex sync.Mutex
@@ -73,7 +73,8 @@ func isMergePhase(phase api.MirrorPhase) bool {
 func newSession(mirror *Mirror, source, target *api.Site) *session {
 	s := &session{
 		Mirror: mirror, isMerge: target.NeedsMerge, sender: mirror.Source, receiver: mirror.Target, source: source, target: target, ticket: target.Ticket,
-		pools: newTransferPools(mirror.Parallel), transfers: map[string]*transfer{}, unapplied: map[string]*failure{}, goal: source.Time,
+		maxPendingCount: cmp.Or(mirror.MaxPendingCount, defaultPendingCount),
+		pools:           newTransferPools(mirror.Parallel), transfers: map[string]*transfer{}, unapplied: map[string]*failure{}, goal: source.Time,
 		progress: api.MirrorProgress{SourceID: source.ClusterID, TargetID: target.ClusterID, Epoch: target.Epoch, ShardIndex: mirror.ShardIndex, ShardCount: mirror.ShardCount},
 	}
 	if s.isMerge {
@@ -245,7 +246,12 @@ func listChangedIDs(changes []api.Change) (ids []string) {
 }
 
 // hasRoom reports whether a page fits the transfers of laneBulk. The caller holds the mutex.
-func (s *session) hasRoom() bool { return s.transferCounts[laneBulk]+pageSize <= maxPendingCount }
+func (s *session) hasRoom() bool { return s.transferCounts[laneBulk] <= s.maxPendingCount*3/4 }
+
+// getListLimit returns the size of a page, of which this process gets about a quarter of maxPendingCount.
+func (s *session) getListLimit() int {
+	return min(maxListedIDs, max(1, s.maxPendingCount/4)*int(s.ShardCount))
+}
 
 // readBacklog applies a page of the changes whose transfers did not fit.
 func (s *session) readBacklog(ctx context.Context) (hasMore bool, _ error) {
@@ -255,7 +261,7 @@ func (s *session) readBacklog(ctx context.Context) (hasMore bool, _ error) {
 	if cursor == "" || !hasRoom {
 		return false, nil
 	}
-	page, err := s.Source.ListChanges(ctx, client.ChangeOptions{After: cursor, Limit: min(maxListedIDs, pageSize*int(s.ShardCount))})
+	page, err := s.Source.ListChanges(ctx, client.ChangeOptions{After: cursor, Limit: s.getListLimit()})
 	if client.HasStatus(err, http.StatusGone) {
 		return false, s.restartComparison(ctx)
 	} else if err != nil {
@@ -308,7 +314,7 @@ func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error)
 	if !hasRoom {
 		return false, nil
 	}
-	limit := min(maxListedIDs, pageSize*int(s.ShardCount))
+	limit := s.getListLimit()
 	ids, err := listIDs(ctx, listed, after, limit)
 	if err != nil {
 		return false, err

@@ -214,7 +214,7 @@ func (s *session) recordResult(ctx context.Context, applied *appliedSnapshot, ea
 	defer s.mutex.Unlock()
 	id, pending := applied.result.ID, s.transfers[applied.result.ID]
 	switch {
-	case applied.result.Error != "" && s.unapplied[id] == nil && len(s.unapplied) >= maxPendingCount:
+	case applied.result.Error != "" && s.unapplied[id] == nil && len(s.unapplied) >= s.maxPendingCount:
 		return false, fmt.Errorf("%d videos have failed, the last with: %s", len(s.unapplied), applied.result.Error)
 	case applied.result.Error != "":
 		s.unapplied[id] = new(s.countFailure(id, s.unapplied[id], applied.result.Error))
@@ -224,7 +224,7 @@ func (s *session) recordResult(ctx context.Context, applied *appliedSnapshot, ea
 	case applied.result.MissingVersion == "":
 	case selected >= laneCount:
 		return true, nil
-	case selected == laneLog && s.transferCounts[laneLog] >= maxPendingCount:
+	case selected == laneLog && s.transferCounts[laneLog] >= s.maxPendingCount:
 		s.omissionCount++
 		return false, nil
 	default:

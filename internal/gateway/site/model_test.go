@@ -50,6 +50,8 @@ type simulation struct {
 	primary, standby *modelSite
 	mirrors          sync.WaitGroup
 	stopMirrors      context.CancelFunc
+	// maxPendingCount is 1 in the schedules that need the backlog.
+	maxPendingCount int
 
 	uploads   map[string][]*video.Record
 	timelines map[string][]*period
@@ -71,7 +73,8 @@ func (s *simulation) startMirrors(processCount uint64) {
 	s.stopMirrors = cancel
 	for index := range processCount {
 		mirror := &standby.Mirror{
-			Source: s.primary.remote, Target: s.standby.remote, Parallel: 2, ShardIndex: index, ShardCount: processCount, Follows: true, OnWarning: func(string) {},
+			Source: s.primary.remote, Target: s.standby.remote, Parallel: 2, ShardIndex: index, ShardCount: processCount, Follows: true,
+			MaxPendingCount: s.maxPendingCount, OnWarning: func(string) {},
 			OnResult: func(id string, outcome standby.Outcome, reason string) {
 				s.logStep("mirror: %s %s %s", outcome, id, reason)
 			},
@@ -166,7 +169,7 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 		}
 	case "delete":
 		if err = store.DeleteVideo(ctx, id); errors.Is(err, kv.ErrNotFound) { // The API acknowledges that too.
-			err = nil
+			kind, err = "repeated delete", nil
 		}
 	case "undelete":
 		_, err = store.UndeleteVideo(ctx, id, nil)
@@ -341,7 +344,7 @@ func (s *simulation) checkMerge(id string, promotedAt time.Time, former, promote
 	switch lastWrite := append([]string{""}, promotedWrites...)[len(promotedWrites)]; {
 	case lastWrite == "upload":
 		require.Equal(s, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)
-	case lastWrite == "withdraw", lastWrite == "delete" && !slices.Contains(formerWrites, "upload"):
+	case lastWrite == "withdraw", (lastWrite == "delete" || lastWrite == "repeated delete") && !slices.Contains(formerWrites, "upload"):
 		require.NotContains(s, merged, "IsWithdrawn:false", "the merge has undone the new primary's takedown of video %s", id)
 	}
 	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })
@@ -360,7 +363,8 @@ func TestSeededSchedulesWithFailovers(t *testing.T) {
 				random, processCount := &lockedRandom{source: rand.New(rand.NewPCG(seed, 0))}, 1+seed%2
 				s := &simulation{
 					T: t, random: random, primary: startModelSite(t, "first", 2, random), standby: startModelSite(t, "second", 1, random), stopMirrors: func() {},
-					uploads: map[string][]*video.Record{}, timelines: map[string][]*period{},
+					maxPendingCount: int(seed / 2 % 2),
+					uploads:         map[string][]*video.Record{}, timelines: map[string][]*period{},
 				}
 				defer func() {
 					s.stopMirrors()
