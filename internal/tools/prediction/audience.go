@@ -2,6 +2,7 @@ package prediction
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,6 +41,8 @@ type audienceSample struct {
 	// originBytes is what the gateways deliver in watchSeconds, and anyGatewayBytes the part of it
 	// that players request from random gateways.
 	watchSeconds, originBytes, anyGatewayBytes float64
+	// foreseenExitCount sessions end with their video or soon after their start, which admission can count on.
+	foreseenExitCount float64
 }
 
 // reduceScenario returns the steady state of s, with a sample of each large group of videos.
@@ -78,9 +81,7 @@ func sampleAudience(s *scenario.Scenario, cdnHitRatio float64) *audienceSample {
 		sampled := sampledSession{session.Video, listRuns(s, session, random), sample.originShares[session.Video]}
 		sampled.forecastSwitches(&switches, uint32(2*index+1))
 		sample.sessions = append(sample.sessions, sampled)
-		for _, span := range session.Spans {
-			sample.watchSeconds += span.Watch.Seconds()
-		}
+		sample.addWatchTime(session)
 		for _, requested := range sampled.runs {
 			byteCount := sampled.originShare * float64(len(requested.requestSeconds)*session.Video.Renditions[requested.rendition].SegmentBytes)
 			if sample.originBytes += byteCount; session.Player.AnyGateway {
@@ -89,6 +90,26 @@ func sampleAudience(s *scenario.Scenario, cdnHitRatio float64) *audienceSample {
 		}
 	}
 	return sample
+}
+
+func (a *audienceSample) addWatchTime(session *workload.Session) {
+	const maxEarlyExitSeconds = 60
+	var seconds, remainingSeconds float64
+	for _, span := range session.Spans {
+		seconds += span.Watch.Seconds()
+		remainingSeconds = float64(session.Video.SegmentCount-span.FirstSegment)*video.SegmentSeconds - span.Watch.Seconds()
+	}
+	if a.watchSeconds += seconds; seconds < maxEarlyExitSeconds || remainingSeconds < video.SegmentSeconds {
+		a.foreseenExitCount++
+	}
+}
+
+// computeAdmittedShare returns the part of the usable disk time that admission gives out. It allows an excess that
+// would drain only the usable part of the buffers before enough viewers have left, and the reserve applies to that sum.
+func (a *audienceSample) computeAdmittedShare(admissionReserve float64) float64 {
+	const usableBufferSeconds, maxExcess = 12, 0.4
+	excess := math.Sqrt(2 * usableBufferSeconds * a.foreseenExitCount / a.watchSeconds)
+	return min(1, (1-admissionReserve)*(1+min(excess, maxExcess)))
 }
 
 // forecastSwitches teaches the model the session's requests, as a gateway does.

@@ -17,7 +17,7 @@ import (
 const (
 	// savedSeekFraction of the seek time is saved by seek order.
 	savedSeekFraction = 0.6
-	// usableFraction of the disk time is left by hedges, truncated windows, imbalance and admission's reserve.
+	// usableFraction of the disk time is left by hedges, truncated windows, imbalance and a paused server.
 	usableFraction = 0.92
 	// manifestOperations read a cold video's manifest.
 	manifestOperations = 1
@@ -168,7 +168,7 @@ func (m *readModel) countViewers(s *scenario.Scenario, sizeFactor, residence flo
 		if group.LimitBytesPerSecond > 0 {
 			seconds = max(seconds, used.diskBytes/float64(s.ScaleBytes(group.LimitBytesPerSecond)))
 		}
-		groupViewers := usableFraction * (1 - m.admissionReserve) * float64(group.Servers*group.Channels) / max(seconds, 1/maxViewersPerDisk)
+		groupViewers := usableFraction * m.sample.computeAdmittedShare(m.admissionReserve) * float64(group.Servers*group.Channels) / max(seconds, 1/maxViewersPerDisk)
 		viewers += groupViewers
 		total.addScaled(used, groupViewers)
 	}

@@ -124,7 +124,7 @@ func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample, admissi
 	r.RequiredDisks = max(r.DisksForViewers, r.DisksForBytes, video.TotalFragments+1)
 	// Each rebuilt byte takes 8 reads and one write. Repair also uses the admission reserve.
 	bandwidth := s.ComputeRoofline() * float64(s.ComputeMeanSegmentBytes()) / s.ByteScale
-	r.RebuildSeconds = (video.DataFragments + 1) * fragmentBytes / bandwidth / max(model.BackgroundShare, rebuildShare*(1-(1-admissionReserve)*min(1, r.Viewers/r.CapacityViewers)))
+	r.RebuildSeconds = (video.DataFragments + 1) * fragmentBytes / bandwidth / max(model.BackgroundShare, rebuildShare*(1-sample.computeAdmittedShare(admissionReserve)*min(1, r.Viewers/r.CapacityViewers)))
 }
 
 func (r *Sizing) sizeGateways(s *scenario.Scenario, sample *audienceSample) {
