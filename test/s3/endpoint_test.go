@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -29,7 +30,7 @@ func TestEndpoint(t *testing.T) {
 	h := startHarness(t, 12)
 	for name, test := range map[string]func(*testing.T){
 		"Prefix": h.testPrefix, "SingleFile": h.testSingleFile, "Access": h.testAccess, "BadBodies": h.testBadBodies,
-		"Listing": h.testListing, "Quota": h.testQuota, "FFmpeg": h.testFFmpeg,
+		"Listing": h.testListing, "Quota": h.testQuota, "FFmpeg": h.testFFmpeg, "DeleteDuringCommit": h.testDeleteDuringCommit, "Revocation": h.testRevocation,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -196,6 +197,69 @@ func (h *harness) testAccess(t *testing.T) {
 		require.Equal(t, example.status, status, "%+v: %s", example, body)
 	}
 	requireCode(t, "NotImplemented", h.endpoints[0].EnableVersioning(t.Context(), bucket))
+}
+
+func (h *harness) testRevocation(t *testing.T) {
+	const key, size = "vod/revoked/a", 40 << 20
+	loaded, err := credentials.Load(h.CredentialsDirectory)
+	require.NoError(t, err)
+	token, err := loaded.AddScopedToken("revoked", []string{"download"})
+	require.NoError(t, err)
+	_, err = h.endpoints[1].PutObject(t.Context(), bucket, key, bytes.NewReader(make([]byte, size)), size, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	endpoint := minio.Core{Client: h.connect(t, 1, token)}
+	waitForAccess := func(expected bool) {
+		require.Eventually(t, func() bool {
+			_, err := endpoint.ListBuckets(t.Context())
+			return (err == nil) == expected
+		}, waitTimeout, pollInterval)
+	}
+	waitForAccess(true)
+	requireCode(t, "AccessDenied", endpoint.RemoveObject(t.Context(), bucket, key, minio.RemoveObjectOptions{}))
+	log, err := os.ReadFile(h.GetLogPath("gateway-1"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), `"status":403,"token":"revoked","method":"DELETE","path":"/media/vod/revoked/a"`)
+
+	body, _, _, err := endpoint.GetObject(t.Context(), bucket, key, minio.GetObjectOptions{})
+	require.NoError(t, err)
+	defer body.Close()
+	require.NoError(t, loaded.RevokeScopedToken("revoked"))
+	waitForAccess(false)
+	time.Sleep(time.Second)
+	_, err = io.Copy(io.Discard, body)
+	require.Error(t, err)
+}
+
+// testDeleteDuringCommit spreads the delete of the entry over the duration of a first commit.
+func (h *harness) testDeleteDuringCommit(t *testing.T) {
+	const roundCount = 10
+	var duration time.Duration
+	for round := range roundCount {
+		id := fmt.Sprint("raced", round)
+		prefix, isDone := "vod/"+id+"/", make(chan struct{})
+		for key, content := range buildPackage(prefix, 1) {
+			require.NoError(t, putObject(t, h.endpoints[0], key, content))
+		}
+		startedAt := time.Now()
+		go func() {
+			defer close(isDone)
+			_ = putObject(t, h.endpoints[0], prefix+"_COMMIT", nil) // It fails if the delete comes first.
+		}()
+		if round == 0 {
+			<-isDone
+			duration = time.Since(startedAt)
+		}
+		time.Sleep(duration * time.Duration(round) / (roundCount + 2))
+		keys := make(chan minio.ObjectInfo, 2)
+		keys <- minio.ObjectInfo{Key: prefix + "master.m3u8"}
+		keys <- minio.ObjectInfo{Key: prefix + "r/index.m3u8"}
+		close(keys)
+		for failure := range h.endpoints[1].RemoveObjects(t.Context(), bucket, keys, minio.RemoveObjectsOptions{}) {
+			require.NoError(t, failure.Err)
+		}
+		<-isDone
+		h.requireNoVideo(t, id)
+	}
 }
 
 func (h *harness) testBadBodies(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/utils"
@@ -41,10 +43,18 @@ func (a *accounts) GetUserAccount(accessKeyID string) (auth.Account, error) {
 	return auth.Account{}, auth.ErrNoSuchUser
 }
 
-// checkScopes also fails once the request's token has been revoked.
-func (s *server) checkScopes(request context.Context, scopes []credentials.Scope) (secrets.TokenHolder, error) {
+func getAccessKeyID(request context.Context) string {
 	account, _ := request.Value(string(utils.ContextKeyAccount)).(auth.Account)
-	holder, _, found := s.Secrets.Load().FindS3Holder(account.Access)
+	return strings.Clone(account.Access)
+}
+
+func (s *server) checkScopes(request context.Context, scopes []credentials.Scope) (secrets.TokenHolder, error) {
+	return s.checkAccessKey(getAccessKeyID(request), scopes)
+}
+
+// checkAccessKey also fails once the token has been revoked.
+func (s *server) checkAccessKey(accessKeyID string, scopes []credentials.Scope) (secrets.TokenHolder, error) {
+	holder, _, found := s.Secrets.Load().FindS3Holder(accessKeyID)
 	if !found {
 		return holder, api.NewProblem(http.StatusForbidden, "the credentials are missing, wrong or revoked")
 	} else if !holder.HasFullAccess && !slices.ContainsFunc(scopes, func(scope credentials.Scope) bool { return slices.Contains(holder.Scopes, scope) }) {
@@ -82,6 +92,24 @@ func getRawBody(request context.Context) io.Reader {
 	}
 	body, _ := request.Value(string(utils.ContextKeyBodyStream)).(io.Reader)
 	return body
+}
+
+// revocableBody ends a download after the revocation of its token.
+type revocableBody struct {
+	io.ReadCloser
+	server      *server
+	accessKeyID string
+	checkedAt   time.Time
+}
+
+func (b *revocableBody) Read(destination []byte) (int, error) {
+	if time.Since(b.checkedAt) > time.Second/4 {
+		b.checkedAt = time.Now()
+		if _, err := b.server.checkAccessKey(b.accessKeyID, readScopes); err != nil {
+			return 0, err
+		}
+	}
+	return b.ReadCloser.Read(destination)
 }
 
 // requestBody refuses a body that ends after the revocation of its token, and attributes failed reads to the client.

@@ -71,6 +71,9 @@ func (s *server) GetObject(request context.Context, input *s3.GetObjectInput) (*
 			}
 			return err
 		})
+		if err == nil {
+			output.Body = &revocableBody{ReadCloser: output.Body, server: s, accessKeyID: getAccessKeyID(request)}
+		}
 		return output, err
 	})
 }

@@ -43,7 +43,8 @@ func Serve(ctx context.Context, address string, config Config) error {
 	unusedRoot := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
 	protocol, err := s3api.New(s, unusedRoot, region, &accounts{secrets: config.Secrets}, nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithAllowAnyRegion(), s3api.WithDisableACL(),
-		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount), s3api.WithMiddleware("/", s.servePlainRequest),
+		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount),
+		s3api.WithMiddleware("/", s.auditWrite), s3api.WithMiddleware("/", s.servePlainRequest),
 		s3api.WithWrapListener(func(inner net.Listener) net.Listener { return config.WrapListener(&listener{Listener: inner}) }))
 	if err != nil {
 		return err

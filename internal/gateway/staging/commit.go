@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -129,7 +130,7 @@ func (s *Store) commitFile(ctx context.Context, d directory, object *Object, sou
 
 // ingestSnapshot uploads source, in which the objects of next are at offsets. The commit of the video also switches the directory to next.
 func (s *Store) ingestSnapshot(ctx context.Context, d directory, upload ingest.Request, next *snapshot, offsets []int64, source io.ReaderAt, size int64) (*api.Video, error) {
-	upload.BeforeCommit = func(_ context.Context, version video.Version, stored *manifest.Manifest) (err error) {
+	upload.BeforeCommit = func(ctx context.Context, version video.Version, stored *manifest.Manifest) (err error) {
 		prepared := &snapshot{Version: version, Position: next.Position, EntryKeys: next.EntryKeys, PreparedAt: s.getTime()}
 		for index, object := range next.Objects {
 			moved := *object
@@ -141,7 +142,15 @@ func (s *Store) ingestSnapshot(ctx context.Context, d directory, upload ingest.R
 				return err
 			}
 		}
-		return s.appendToLog(d, nil, operation{Kind: prepareCommit, Snapshot: prepared})
+		if err := s.appendToLog(d, nil, operation{Kind: prepareCommit, Snapshot: prepared}); err != nil || d.isSingleFile() {
+			return err
+		}
+		// A later deletion finds the snapshot, and aborts this upload.
+		isWithdrawn, err := readView(ctx, s, d, func(v *view) bool { return v.isWithdrawn(prepared) })
+		if err == nil && isWithdrawn {
+			return fmt.Errorf("%w: the objects were deleted during their commit", video.ErrPreconditionFailed)
+		}
+		return err
 	}
 	return s.Videos.Ingest(ctx, upload, source, size)
 }

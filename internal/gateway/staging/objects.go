@@ -3,14 +3,9 @@ package staging
 import (
 	"context"
 	"io"
-	"maps"
 	"net/http"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // commitName is the key below a prefix whose PUT commits that prefix. It is not stored.
@@ -95,84 +90,6 @@ func (s *Store) ReadObject(ctx context.Context, writer io.Writer, object StoredO
 				return err
 			}
 		}
-	}
-	return nil
-}
-
-// DeleteObjects returns the error of each key that is not deleted. Keys of a video's current version need mayDeleteVideos.
-func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []string, mayDeleteVideos bool) (map[string]error, error) {
-	bucket, err := s.GetBucket(ctx, bucketName)
-	if err != nil {
-		return nil, err
-	}
-	keysByDirectory := map[directory][]string{}
-	for _, key := range keys {
-		d := findDirectory(bucket, key)
-		keysByDirectory[d] = append(keysByDirectory[d], key)
-	}
-	directories := slices.Collect(maps.Keys(keysByDirectory))
-	results := make([]error, len(directories))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
-	for index, d := range directories {
-		group.Go(func() error {
-			results[index] = repeatAfterConflict(func() error { return s.deleteKeys(ctx, d, keysByDirectory[d], mayDeleteVideos) })
-			return nil
-		})
-	}
-	err = group.Wait()
-	failures := map[string]error{}
-	for index, d := range directories {
-		for _, key := range keysByDirectory[d] {
-			if results[index] != nil {
-				failures[key] = results[index]
-			}
-		}
-	}
-	return failures, err
-}
-
-// deletion is the effect of deleting some keys of a directory.
-type deletion struct {
-	operations             []operation
-	affectsVideo, hasEntry bool
-	precondition           video.Precondition
-}
-
-func (s *Store) deleteKeys(ctx context.Context, d directory, keys []string, mayDeleteVideos bool) error {
-	kind := stageDeletion
-	if d.root == "" {
-		kind = forgetObject
-	}
-	planned, err := readView(ctx, s, d, func(v *view) (planned deletion) {
-		for _, key := range keys {
-			if v.findObject(key) != nil && !d.isSingleFile() {
-				planned.operations = append(planned.operations, operation{Kind: kind, Object: &Object{Key: key, ModifiedAt: s.getTime()}})
-			}
-			planned.affectsVideo = planned.affectsVideo || v.findCommitted(key) != nil
-			planned.hasEntry = planned.hasEntry || slices.Contains(v.committed.EntryKeys, key)
-		}
-		planned.precondition = v.getPrecondition()
-		return planned
-	})
-	if err != nil || !planned.affectsVideo && len(planned.operations) == 0 {
-		return err
-	} else if planned.affectsVideo && !mayDeleteVideos {
-		return api.NewProblem(http.StatusForbidden, "deleting objects of video %q needs the scope delete", d.videoID)
-	}
-	defer s.scheduleCompaction(d)
-	if len(planned.operations) > 0 {
-		if err := s.appendToLog(d, nil, planned.operations...); err != nil {
-			return err
-		}
-	}
-	if planned.affectsVideo && !planned.hasEntry { // The last object of a video without an entry counts as one.
-		if planned.hasEntry, err = readView(ctx, s, d, func(v *view) bool { return v.isCommitted() && v.isEmpty() }); err != nil {
-			return err
-		}
-	}
-	if planned.hasEntry {
-		return s.Videos.DeleteVideo(ctx, d.videoID, planned.precondition)
 	}
 	return nil
 }

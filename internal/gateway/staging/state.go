@@ -59,8 +59,9 @@ type state struct {
 	Staged          map[string]*Object
 	Uploads         map[string]*Object
 	// Parts holds those of each upload by number.
-	Parts     map[string]map[int]*Object
-	Snapshots []*snapshot
+	Parts       map[string]map[int]*Object
+	Snapshots   []*snapshot
+	DiscardedAt position `cbor:",omitempty"`
 }
 
 func newState(start position) *state {
@@ -68,7 +69,7 @@ func newState(start position) *state {
 }
 
 func (s *state) clone() *state {
-	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots)}
+	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt}
 	for id, parts := range s.Parts {
 		cloned.Parts[id] = maps.Clone(parts)
 	}
@@ -165,6 +166,7 @@ func (s *state) applyOperation(operation *operation, object *Object) {
 	case releaseSnapshot:
 		s.release(operation.Version)
 	case discardStaged:
+		s.DiscardedAt = s.Position
 		clear(s.Staged)
 		clear(s.Uploads)
 		clear(s.Parts)

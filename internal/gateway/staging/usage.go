@@ -114,14 +114,3 @@ func (v *view) describeStaged(d directory) api.StagedPrefix {
 	}
 	return described
 }
-
-// Discard destroys the uncommitted changes and the multipart uploads under a prefix of ListStaged. The video is unaffected.
-func (s *Store) Discard(ctx context.Context, bucket, prefix string) error {
-	d, err := s.getRootDirectory(ctx, bucket, prefix)
-	if err != nil {
-		return err
-	} else if err := s.appendToLog(d, nil, operation{Kind: discardStaged}); err != nil {
-		return err
-	}
-	return s.compact(ctx, d)
-}
