@@ -51,6 +51,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [maintenance-design](maintenance-design.md): Repair, drain and garbage collection that survive a failover.
 - [disk-refill](disk-refill.md): Refilling a replaced disk.
 - [operator-view](operator-view.md): Videos at risk, unknown figures and checked drains.
+- [staged-repair](staged-repair.md): Decoding a version's lost fragments once, and why it was removed.
 - [repair-rate](repair-rate.md): Using the spare disk time.
 - [disk-health](disk-health.md): Hung and failed disks.
 - [zone-tolerance](zone-tolerance.md): Repairing during a zone outage without losing zone tolerance.
@@ -152,6 +153,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [capacity-baselines](capacity-baselines.md): Capacity with the default settings, and what limits it.
 - [adaptive-players](adaptive-players.md): Players that choose their rung, calibrated against real ones.
 - [byte-path-baseline](byte-path-baseline.md): Replicas and fragments at their real size, against an nginx proxy.
+- [peak-on-machines](peak-on-machines.md): The peak with default settings on 225 and 1,800 servers.
 - [library-on-machines](library-on-machines.md): Ladders with read replicas on capped disks and on 1,800 servers.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
 - [scale](scale.md): Running 1,800 servers.

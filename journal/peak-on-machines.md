@@ -34,3 +34,58 @@ None of 79,231 starts was refused, nobody stalled, one buffer had drained at the
 - Uploads took 46 s, and 77,000 replicas 8 minutes, at a rate that varied by a factor of 10. The probable cause is that a first fill counted as a growing fleet, whose moves slow all other copies.
 
 Question 1 is answered. The full size gets a smaller budget, and six times the storage cores for its set-up.
+
+## 1,800 servers, `2d654ea3`: failed
+
+203 VMs with 1,328 cores: 72 storage machines and 24 generators of 7 cores, 100 gateways of 6, and 5 members and 2 controllers of 8. The members ran `3c61d315`.
+117 of them did the set-up: 72,000 uploads in 2 minutes, and 480,000 replicas in 15, at 100 to 290 MB/s.
+
+### Two bugs before the trial
+
+- **The new cluster did not form.** While no shard is opened, each new storage node read all 16, with hedges to all 5 members: 28,800 connections to each.
+  Three members reached the VMs' limit of 20,000 descriptors, and etcd exited. After 25 nodes had opened the catalog, the other 1,775 joined in 5 s.
+  A member now does that check for the node, and its ports stop accepting before the limit.
+- **A restart deleted a third of the replicas.** The new leader ranked while fewer than 6 nodes had answered, allowed one replica for each range, and removed every alternate.
+  Its next pass built them again. A replica is now removed only when its space is needed. The restart of all nodes also began 3,348 repairs.
+
+Both fixes have tests, but have not run on many machines.
+
+### The trial
+
+One generator was 0.8 s late for the start, so 23 of 24 played. The replicas took 43% of the library's stored bytes.
+
+| Window | Viewers | p99 start of the admitted, s | Refused | Stall ratio |
+| --- | --- | --- | --- | --- |
+| Paused server | 286,000 | 14.5 | 6.2% | 0.53% |
+| Power loss of 25 servers, for 40 s | 294,000 | 13.1 | 5.1% | 0.50% |
+| Killed gateway | 301,000 | 13.5 | 4.3% | 0.46% |
+| Killed controller | 309,000 | 11.9 | 3.3% | 0.25% |
+| Restarted zone | 318,000 | 11.2 | 3.6% | 0.14% |
+| Killed metadata leader | 323,000 | 11.2 | 3.0% | 0.21% |
+| Peak | 324,000 | unfinished | 3.5% | 0.12% |
+
+11.8% of the viewers stalled at least once. All 33.7 million segments were correct. The refusals and stalls began in the warm-up's first seconds, and fell while the audience grew and the faults passed.
+The disks were 61% busy, the leading controller used up to 4.1 cores and 3.1 GB, and a member up to 5.2 cores.
+
+**The VMs did not get their processors.** With 61 VMs, the median steal time was 0 to 3%. Now it was:
+
+| Role | Median | 90th percentile | Worst | VMs above 25% |
+| --- | --- | --- | --- | --- |
+| Storage | 16% | 44% | 61% | 19 of 72 |
+| Gateway | 9% | 29% | 60% | 12 of 100 |
+| Generator | 16% | 49% | 56% | 10 of 24 |
+
+The median segment took 0.3 s instead of 0.03. The generators' own timers were 106 ms late at the 99th percentile, where 20 ms makes a trial invalid, and 686,000 of their requests failed for lack of descriptors.
+The 40 gateways with the most steal time refused 83% of the refused starts, for lack of CPU time or of descriptors. A starved gateway collected up to 12,850 connections of viewers,
+and gateways declared themselves unready 437 times. That is the likely mechanism of the earlier run's one silent gateway too, but that run recorded no steal time.
+
+This does not prove that the product would pass on sound machines. The 60 least starved gateways also refused 1.4% of their starts.
+
+### Not built: handing a refused start to another gateway
+
+It would remove most of these refusals. But behind a sticky balancer the stream's bytes would still pass the saturated gateway. Behind a random one, refusals are what bounds the load when half of the gateways are slow.
+Both would trade admitted viewers for starts, and neither would have met the limits on delay here.
+
+### For the next attempt
+
+Add a fifth more machines than needed, load them, and use those with the least steal time. Use 40 generators, and start them 2 minutes ahead.
