@@ -58,6 +58,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [cluster-time](cluster-time.md): Deadlines that survive a wrong clock.
 - [verified-deletion](verified-deletion.md): Deleting a copy only in favour of a verified one.
 - [node-state](node-state.md): What `up` means.
+- [disk-drain](disk-drain.md): Emptying one disk.
+- [second-site](second-site.md): A standby cluster, promotion and failback.
 
 ## Catalog
 
@@ -138,6 +140,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [direct-delivery](direct-delivery.md): Redirecting viewers to a replica's node, and why the tier stays.
 - [tls-records](tls-records.md): The roofline of crypto/tls, and a faster record layer that was removed.
 - [readiness](readiness.md): When a gateway is unready.
+- [gateway-isolation](gateway-isolation.md): Keeping one gateway from harming the others' viewers.
+- [control-plane](control-plane.md): The controller at three times the size.
 
 ## Testing and measuring
 
