@@ -94,6 +94,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [accidental-replacement](accidental-replacement.md): Conditional writes and rollback.
 - [trash](trash.md): The trash, and the state machine of a video.
 - [export](export.md): Plain files in S3.
+- [s3-endpoint](s3-endpoint.md): Staged objects, commits and the protocol library.
 
 ## Media
 
@@ -140,8 +141,6 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [direct-delivery](direct-delivery.md): Redirecting viewers to a replica's node, and why the tier stays.
 - [tls-records](tls-records.md): The roofline of crypto/tls, and a faster record layer that was removed.
 - [readiness](readiness.md): When a gateway is unready.
-- [gateway-isolation](gateway-isolation.md): Keeping one gateway from harming the others' viewers.
-- [control-plane](control-plane.md): The controller at three times the size.
 
 ## Testing and measuring
 

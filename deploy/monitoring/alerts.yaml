@@ -95,7 +95,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.directory }} on {{ $labels.instance }} is full, read-only, hung or failed."
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is full, read-only, draining, hung or failed."
       - alert: VodstoreZoneToleranceLost
         expr: vodstore_controller_zone_excess_videos > 0
         for: 15m
