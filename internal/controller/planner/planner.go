@@ -22,6 +22,7 @@ type Planner struct {
 	mutex                sync.Mutex
 	random               *rand.Rand
 	now                  time.Time
+	reportedAt           time.Time // of the last step with demand reports
 	fleet                fleet
 	videos               videoTable
 	calibration          calibration
@@ -61,9 +62,15 @@ func (p *Planner) Step(input Input) Output {
 	}
 	p.now = input.Now
 	p.fleet.update(input.Servers, elapsed)
-	p.videos.update(input, elapsed, p.fleet.unit)
+	// Reports that have missed a step cover its time too.
+	reportedSeconds := elapsed
+	if gap := p.now.Sub(p.reportedAt); gap <= reportTimeout {
+		reportedSeconds = max(gap.Seconds(), elapsed)
+	}
+	p.videos.update(input, reportedSeconds, p.fleet.unit)
 	if len(input.Demand) > 0 {
-		p.calibration.update(&p.fleet, &p.videos, elapsed)
+		p.reportedAt = p.now
+		p.calibration.update(&p.fleet, &p.videos, reportedSeconds)
 	}
 	p.updateCommitments()
 	p.pausedViewers.update(p.videos.lastReports, input.Demand, p.now, elapsed, p.totals.computeViewerLoad())
