@@ -71,6 +71,8 @@ type StreamCounts struct {
 	NetDepartures int
 	// Exits counts those of the departures whose players have closed their connections, and so have not paused.
 	Exits int `cbor:",omitempty"`
+	// These are Active and NetDepartures with each stream weighted by its video's miss ratio.
+	UncachedActive, UncachedDepartures float64
 }
 
 // ViewerProfile describes the viewers that caused the reads of all videos.
