@@ -54,9 +54,10 @@ func (h *faultHistory) writeVideos(ctx context.Context, primary *site, random *r
 		isMirrored := primary.client.WaitUntilMirrored(waitContext, id) == nil
 		cancel()
 		action := random.IntN(4)
-		if action == 0 {
+		switch action {
+		case 0:
 			err = primary.client.DeleteVideo(ctx, id)
-		} else if action == 1 {
+		case 1:
 			_, err = primary.client.WithdrawVideo(ctx, id)
 		}
 		h.mutex.Lock()
