@@ -1,6 +1,6 @@
 # The site of the outage-*.yaml files at 90% of its capacity, without a fault: 16 slow disks in 4 zones.
 version: 1
-viewers: 385
+viewers: 345
 preroll: 1s
 ramp: 110s
 warmup: 130s
