@@ -50,6 +50,8 @@ type Delay struct {
 	Kind    DelayKind `json:"kind"`
 	Gateway string    `json:"gateway"`
 	VideoID string    `json:"video_id"`
+	// ReadingGateway, if set, has the viewer's connection, and read the segment on Gateway's order.
+	ReadingGateway string `json:"reading_gateway,omitempty"`
 	// Session is the CMCD key sid. Stream identifies one start, also without CMCD.
 	Session string `json:"session,omitempty"`
 	Stream  string `json:"stream,omitempty"`
@@ -57,7 +59,7 @@ type Delay struct {
 	Resource      string  `json:"resource,omitempty"`
 	BufferSeconds float64 `json:"buffer_seconds"`
 	// Seconds is the time until the response was ready. LookupSeconds of it found the stream's owner and opened the video, or
-	// awaited admission. ReadSeconds read from storage nodes. The rest waited for gateway memory or another request's read.
+	// awaited admission. ReadSeconds read from storage nodes. The rest waited for a gateway or another request's read.
 	Seconds       float64 `json:"seconds"`
 	LookupSeconds float64 `json:"lookup_seconds"`
 	ReadSeconds   float64 `json:"read_seconds"`

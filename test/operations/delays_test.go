@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"bytes"
 	"net/http"
 	"net/url"
 	"syscall"
@@ -10,13 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestDelaysNameTheViewerAndTheDisk(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 2, AllowInjection: true}), t.Context()
-	record, _ := f.uploadSynthetic(t, "pilot")
+	const delegatedBytes = 1 << 20 // The viewer's gateway reads a segment of this size itself.
+	record, err := f.client.Upload(ctx, "pilot", bytes.NewReader(make([]byte, 3*delegatedBytes)), 3*delegatedBytes, client.UploadOptions{SegmentBytes: delegatedBytes})
+	require.NoError(t, err)
 	unopened, _ := f.uploadSynthetic(t, "sequel")
 	segments := listSegments(t, f.cluster.Gateways[0], record.PlaybackPath)
 	// The requests reach the other gateway, which forwards them.
@@ -44,6 +48,7 @@ func TestDelaysNameTheViewerAndTheDisk(t *testing.T) {
 	setInjection(api.Injection{})
 	stall := findDelay("--session", "slow disk")
 	require.Equal(t, []any{api.DelayStall, "pilot", "0/1.bin", 1.0}, []any{stall.Kind, stall.VideoID, stall.Resource, stall.BufferSeconds})
+	require.Equal(t, []string{"gateway-0", "gateway-1"}, []string{stall.Gateway, stall.ReadingGateway})
 	require.GreaterOrEqual(t, stall.ReadSeconds, 2.5)
 	require.GreaterOrEqual(t, stall.Servers[0].ServiceSeconds, 2.0)
 	require.Equal(t, f.cluster.GetProcess(stall.Servers[0].Node).DataDirectory, stall.Servers[0].Disk)

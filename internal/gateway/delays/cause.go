@@ -1,6 +1,7 @@
 package delays
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -23,7 +24,7 @@ func describeServer(s api.ServerDelay) string {
 
 // DescribeCause names where most of the time went, and any error.
 func DescribeCause(d *api.Delay) string {
-	var cause string
+	cause, reader := "", cmp.Or(d.ReadingGateway, d.Gateway)
 	switch waitSeconds := d.Seconds - d.LookupSeconds - d.ReadSeconds; {
 	case d.Kind == api.DelayReported:
 		cause = "the gateway was not late with this segment"
@@ -31,9 +32,9 @@ func DescribeCause(d *api.Delay) string {
 	case d.LookupSeconds > max(d.ReadSeconds, waitSeconds):
 		cause = "waiting for admission, the stream's owner or the video's manifest"
 	case waitSeconds > d.ReadSeconds && (len(d.Servers) == 0 || !d.Servers[0].Unresponsive): // ReadSeconds omits a failed first attempt.
-		cause = "waiting for gateway memory or a shared read"
+		cause = fmt.Sprintf("waiting for %s or a read that it shares", reader)
 	case len(d.Servers) == 0:
-		cause = "reading from storage nodes"
+		cause = fmt.Sprintf("reading on %s, with no single late server", reader)
 	case len(d.Servers) == 1:
 		cause = describeServer(d.Servers[0])
 	default:

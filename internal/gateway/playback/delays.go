@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/cmcd"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/gateway/delays"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -101,6 +102,7 @@ func (s *streamRequest) recordDelay(loadStartedAt time.Time, readDelay *model.Re
 		return
 	}
 	record.Kind, record.BufferSeconds, record.LookupSeconds = kind, delays.RoundSeconds(buffer), delays.RoundSeconds(loadStartedAt.Sub(s.arrivedAt))
+	record.ReadingGateway = truncateText(forwarding.GetReadingSender(s.request))
 	if readDelay != nil {
 		copies := slices.SortedStableFunc(slices.Values(readDelay.Copies), func(a, b model.AwaitedCopy) int { return cmp.Compare(b.Waited, a.Waited) })
 		record.ReadSeconds, record.Copies = delays.RoundSeconds(readDelay.Elapsed), slices.Clone(copies[:min(len(copies), maxRecordedCopies)])

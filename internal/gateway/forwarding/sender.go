@@ -1,0 +1,12 @@
+package forwarding
+
+import "net/http"
+
+// GetReadingSender returns the name of the gateway that has read the body of a forwarded request, or was still
+// able to when the request ended. Otherwise it returns "".
+func GetReadingSender(request *http.Request) string {
+	if delegate := GetDelegate(request.Context()); delegate != nil && (delegate.HasRead() || request.Context().Err() != nil) {
+		return request.Header.Get(senderHeader)
+	}
+	return ""
+}
