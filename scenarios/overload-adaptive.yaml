@@ -1,6 +1,6 @@
 # Adaptive players keep 13 hard disks at the admission limit, with one server paused. Every read then takes half as long again.
 extends: hard-disk-ladder.yaml
-viewers_per_disk: 90
+viewers_per_disk: 75 # below the limit, which the arrivals then reach
 metadata_byte_scale: 0.001
 wait_for_replicas: false
 duration: 8m
@@ -19,7 +19,7 @@ players:
   - {adaptation: dash.js, buffer: 22s, any_gateway: true, no_cmcd: true}
 behavior: {leave_probability: 0, watch_time: 0s} # Departures would soon end the overload.
 load_changes:
-  - {at: 0s, factor: 10}
+  - {at: -15s, factor: 12}
 faults:
   - {name: paused, at: 1m, action: pause, target: one-per-set}
   - {name: slow, at: 150s, duration: 3m, action: slow, target: storage, count: 12, factor: 1.5}
