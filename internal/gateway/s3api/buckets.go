@@ -90,6 +90,12 @@ type listing struct {
 	next        *string
 }
 
+func (l *listing) addOwners() {
+	for index := range l.objects {
+		l.objects[index].Owner = &types.Owner{ID: new(ownerName), DisplayName: new(ownerName)}
+	}
+}
+
 func (s *server) listPage(request context.Context, bucket, prefix, delimiter *string, after string, limit *int32) (listing, error) {
 	return runCall(s, request, listScopes, func(ctx context.Context) (listing, error) {
 		page, err := s.Store.ListObjects(ctx, *bucket, staging.Query{Prefix: copyString(prefix), Delimiter: copyString(delimiter), After: strings.Clone(after), Limit: int(aws.ToInt32(limit))})
@@ -97,7 +103,6 @@ func (s *server) listPage(request context.Context, bucket, prefix, delimiter *st
 		for _, object := range page.Objects {
 			result.objects = append(result.objects, s3response.Object{
 				Key: new(object.Key), ETag: new(object.ETag), Size: new(object.Size), LastModified: new(object.ModifiedAt.UTC()), StorageClass: types.ObjectStorageClassStandard,
-				Owner: &types.Owner{ID: new(ownerName), DisplayName: new(ownerName)},
 			})
 		}
 		for _, common := range page.CommonPrefixes {
@@ -120,6 +125,7 @@ func omitEmpty(value *string) *string {
 
 func (s *server) ListObjects(request context.Context, input *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
 	page, err := s.listPage(request, input.Bucket, input.Prefix, input.Delimiter, aws.ToString(input.Marker), input.MaxKeys)
+	page.addOwners()
 	return s3response.ListObjectsResult{
 		Name: input.Bucket, Prefix: input.Prefix, Delimiter: omitEmpty(input.Delimiter), Marker: input.Marker, MaxKeys: input.MaxKeys,
 		Contents: page.objects, CommonPrefixes: page.prefixes, IsTruncated: &page.isTruncated, NextMarker: page.next,
@@ -128,6 +134,9 @@ func (s *server) ListObjects(request context.Context, input *s3.ListObjectsInput
 
 func (s *server) ListObjectsV2(request context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
 	page, err := s.listPage(request, input.Bucket, input.Prefix, input.Delimiter, max(aws.ToString(input.StartAfter), aws.ToString(input.ContinuationToken)), input.MaxKeys)
+	if aws.ToBool(input.FetchOwner) {
+		page.addOwners()
+	}
 	return s3response.ListObjectsV2Result{
 		Name: input.Bucket, Prefix: input.Prefix, Delimiter: omitEmpty(input.Delimiter), StartAfter: omitEmpty(input.StartAfter), MaxKeys: input.MaxKeys,
 		ContinuationToken: omitEmpty(input.ContinuationToken), NextContinuationToken: page.next, KeyCount: new(int32(len(page.objects) + len(page.prefixes))),
