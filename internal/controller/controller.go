@@ -134,7 +134,7 @@ func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
 	handleOnLeader(p, control.LoadViewCounts, (*leader).serveViewCounts)
 	p.shadow = &shadowPlanner{settings: settings, catalog: store, logger: base.Logger}
 	repeatStep.Handle(p.Mux, p.serveStep)
-	control.Procedure[control.GatewayReport, control.Empty](repeatReport).Handle(p.Mux, p.serveReport)
+	repeatReport.Handle(p.Mux, p.serveReport)
 	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
 	return p
 }

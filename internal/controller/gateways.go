@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -146,7 +148,7 @@ func callGateway[Response any](s *peerSet, gateway *peer, procedure control.Proc
 
 	ctx, cancel := context.WithTimeout(gateway.ctx, health.PollTimeout)
 	defer cancel()
-	response, err := control.Procedure[control.EncodedGatewayPoll, Response](procedure).Call(ctx, s.client, address, request)
+	response, err := control.Procedure[control.PackingPoll[*cbor.RawMessage], Response](procedure).Call(ctx, s.client, address, control.NewPackingPoll(request))
 	if err != nil {
 		return nil, err
 	}

@@ -127,12 +127,13 @@ func (s *shadowPlanner) takePlanner(fence cluster.Fence) *planner.Planner {
 	return taken
 }
 
-func (p *Process) serveReport(_ context.Context, report *control.GatewayReport) (*control.Empty, error) {
-	if p.standbyContext.Load() != nil {
+func (p *Process) serveReport(_ context.Context, encoded *control.EncodedGatewayReport) (*control.Empty, error) {
+	report, err := control.DecodeGatewayReport(*encoded)
+	if err == nil && p.standbyContext.Load() != nil {
 		p.shadow.forwardedAt.Store(new(time.Now()))
 		p.shadow.addDemand(report.Demand)
 	}
-	return &control.Empty{}, nil
+	return &control.Empty{}, err
 }
 
 // serveStep answers at once on the leader, which has nothing to learn from a predecessor.

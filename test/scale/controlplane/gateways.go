@@ -30,7 +30,8 @@ var viewerTraffic = model.Traffic{Requests: 0.25, Misses: 0.25, Operations: 0.25
 
 // gatewayPoll has the fields of control.GatewayPoll that a simulated gateway decodes.
 type gatewayPoll struct {
-	Plan *struct {
+	AcceptsPackedVideos bool
+	Plan                *struct {
 		ID        uint64 // when the step began, in Unix nanoseconds
 		Admission struct{ GatewayCount int }
 	}
@@ -67,7 +68,7 @@ func (g *gateway) receivePlan(poll *gatewayPoll) *control.Empty {
 	return &control.Empty{}
 }
 
-func (g *gateway) takeReport(poll *gatewayPoll) *control.GatewayReport {
+func (g *gateway) takeReport(poll *gatewayPoll) *control.PackedGatewayReport {
 	g.receivePlan(poll)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -86,7 +87,11 @@ func (g *gateway) takeReport(poll *gatewayPoll) *control.GatewayReport {
 		}
 	}
 	demand.Viewers.AddRead(26, 300)
-	return &control.GatewayReport{Demand: demand, Playback: control.PlaybackCounters{Viewers: len(g.viewers)}}
+	report := control.GatewayReport{Demand: demand, Playback: control.PlaybackCounters{Viewers: len(g.viewers)}}
+	if poll.AcceptsPackedVideos {
+		return control.PackGatewayReport(&report)
+	}
+	return &control.PackedGatewayReport{GatewayReport: report}
 }
 
 // takeMaxPlanAge returns the highest age that a gateway's budgets have reached since the previous call.
@@ -105,7 +110,7 @@ func (s *simulation) addGateway(ctx context.Context) error {
 	for range s.Viewers / s.Gateways {
 		g.viewers = append(g.viewers, g.drawViewer())
 	}
-	handle(mux, control.Procedure[gatewayPoll, control.GatewayReport](control.PollGateway), g.takeReport)
+	handle(mux, control.Procedure[gatewayPoll, control.PackedGatewayReport](control.PollGateway), g.takeReport)
 	handle(mux, control.Procedure[gatewayPoll, control.Empty](control.NotifyGateway), g.receivePlan)
 	s.gateways = append(s.gateways, g)
 	_, _, err := s.catalogs[0].RegisterNode(ctx, cluster.Node{Name: fmt.Sprint("gateway-", index), Role: cluster.RoleGateway, Address: s.network.addNode(mux)})
