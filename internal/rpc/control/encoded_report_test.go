@@ -72,7 +72,7 @@ func TestEveryCallerGetsTheWholeReportOfEveryGateway(t *testing.T) {
 
 func TestTruncatedPackedVideosAreRefused(t *testing.T) {
 	packed := PackGatewayReport(newFilledReport()).PackedVideos
-	for length := range len(packed) {
+	for length := range packed {
 		_, err := unpackVideos(packed[:length])
 		require.ErrorIs(t, err, errInvalidPackedVideos, "%d of %d bytes", length, len(packed))
 	}
