@@ -148,7 +148,7 @@ func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth 
 	shorterWindows := (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
 	computeNewShare := func(earlierRate float64) float64 { return max(0, 1-earlierRate/(float64(playing.Requests)+viewerRate)) }
 	// Where viewers soon leave, starts and exits cause most unused blocks, and those do not recur.
-	unusedRatio := p.fleet.unusedRatio * math.Exp(-2*settledTimeConstantSeconds*p.pausedViewers.getDepartureRate())
+	unusedRatio := p.fleet.unusedRatio * math.Exp(-2*settledTimeConstantSeconds*p.pausedViewers.departures.getUsualRate())
 	// The present load includes what settled viewers read in vain. Those whom a surge has added will leave
 	// windows unused once they disperse, and discard buffers as soon as they seek.
 	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*unusedRatioMargin*unusedRatio

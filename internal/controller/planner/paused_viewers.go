@@ -27,9 +27,7 @@ const (
 type pausedViewers struct {
 	// recentRate and usualRate are moving averages of the departures per second that may be pauses.
 	recentRate, usualRate float64
-	// allDepartures has the moving averages of all departures. The later ones ignore periods in which streams
-	// appear without a start, as when they change their gateways.
-	allDepartures struct{ recent, shortTerm, usual float64 }
+	departures            departures
 	// usualCount is that of the active streams.
 	usualCount float64
 	// duplicateCount is that of the streams that have appeared without a start or a pause. While a gateway is slow
@@ -51,15 +49,16 @@ type viewerGroup struct {
 
 // update takes the latest report of each gateway, and those that are new. viewerLoad is the load of the mean viewer.
 func (v *pausedViewers) update(latest []receivedReport, received []model.Demand, now time.Time, elapsed, viewerLoad float64) {
-	var rate, exitRate, activeCount float64
+	var rate, activeCount, uncachedRate, uncachedCount float64
 	for i := range latest {
 		activeCount += float64(latest[i].Streams.Active)
+		uncachedCount += latest[i].Streams.UncachedActive
 	}
 	for i := range received {
 		// The viewers of a gateway that was silent have gone to others.
 		if received[i].Interval <= reportTimeout {
 			rate += float64(received[i].Streams.NetDepartures-received[i].Streams.Exits) / elapsed
-			exitRate += float64(received[i].Streams.Exits) / elapsed
+			uncachedRate += received[i].Streams.UncachedDepartures / elapsed
 		}
 	}
 	// Silent viewers have left the traffic by the time of their departures, and their windows later than their
@@ -95,33 +94,11 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	v.duplicateCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.duplicateCount
 	gain := computeGain(elapsed, departureTimeConstantSeconds)
 	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
-	all := &v.allDepartures
-	all.recent += computeGain(elapsed, rateTimeConstantSeconds) * (rate + exitRate - all.recent)
-	boundedRate := min(max(all.recent, 0), max(burstRate, burstFactor*all.usual))
-	all.shortTerm += computeGain(elapsed, departureLag.Seconds()) * (boundedRate - all.shortTerm)
-	all.usual += gain * (boundedRate - all.usual)
-	if all.recent > boundedRate && boundedRate > 0 {
-		all.shortTerm = 0 // An audience that leaves at once says nothing about the next.
-	}
+	v.departures.update(uncachedRate, uncachedCount, burstRate, elapsed)
 	v.usualCount += gain * (activeCount - v.usualCount)
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
 	v.playing = slices.DeleteFunc(v.playing, hasExpired)
 	v.paused, v.resumed = slices.DeleteFunc(v.paused, hasExpired), slices.DeleteFunc(v.resumed, hasExpired)
-}
-
-// getDepartureRate returns the usual departures per second, for each active stream.
-func (v *pausedViewers) getDepartureRate() float64 {
-	return v.allDepartures.usual / max(v.usualCount, 1)
-}
-
-// getContinuingDepartureRate is a lower bound on getDepartureRate: that of the last seconds if it is lower, minus one deviation.
-func (v *pausedViewers) getContinuingDepartureRate() float64 {
-	if len(v.playing) == 0 {
-		return 0
-	}
-	rate := min(v.allDepartures.usual, v.allDepartures.shortTerm)
-	rate -= math.Sqrt(rate / (2 * departureLag.Seconds()))
-	return max(0, rate) / max(v.usualCount, v.playing[len(v.playing)-1].count)
 }
 
 // resumeViewers returns the part of count that had not paused.

@@ -84,10 +84,10 @@ func TestExitsKeepNoCapacity(t *testing.T) {
 		}
 		return viewers.sumLoad()
 	}
-	runSteps(300, model.StreamCounts{Active: 1000, NetDepartures: 2, Exits: 2})
-	assert.InEpsilon(t, 0.002, viewers.getDepartureRate(), 0.02)
-	runSteps(4, model.StreamCounts{Active: 500, NetDepartures: 250, Exits: 200})
+	runSteps(300, model.StreamCounts{Active: 1000, NetDepartures: 2, Exits: 2, UncachedActive: 1000, UncachedDepartures: 2})
+	assert.InEpsilon(t, 0.002, viewers.departures.getUsualRate(), 0.02)
+	runSteps(4, model.StreamCounts{Active: 500, NetDepartures: 250, Exits: 200, UncachedActive: 500, UncachedDepartures: 250})
 	assert.InDelta(t, 200, runSteps(30, model.StreamCounts{}), 30, "a fifth may have paused")
-	runSteps(10, model.StreamCounts{Active: 1000})
-	assert.Less(t, viewers.getContinuingDepartureRate(), 0.0005, "the next audience has not begun to leave")
+	runSteps(10, model.StreamCounts{Active: 1000, UncachedActive: 1000})
+	assert.Less(t, viewers.departures.getContinuingRate(), 0.0005, "the next audience has not begun to leave")
 }

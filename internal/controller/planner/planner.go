@@ -76,7 +76,7 @@ func (p *Planner) Step(input Input) Output {
 	p.pausedViewers.update(p.videos.lastReports, input.Demand, p.now, elapsed, p.totals.computeViewerLoad())
 	// Those who have paused are past the time of early exits.
 	playingShare := p.totals.presentLoad / max(p.totals.presentLoad+p.pausedViewers.sumLoad(), 1e-9)
-	p.videos.viewers.departureRate, p.videos.viewers.windowSeconds = playingShare*p.pausedViewers.getContinuingDepartureRate(), p.totals.windowSeconds
+	p.videos.viewers.departureRate, p.videos.viewers.windowSeconds = playingShare*p.pausedViewers.departures.getContinuingRate(), p.totals.windowSeconds
 
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))

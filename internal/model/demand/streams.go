@@ -22,9 +22,10 @@ type streamSet map[uint64]*streamActivity
 type streamActivity struct {
 	firstRequestAt, lastRequestAt      time.Time
 	isResumed, isActive, hasReachedEnd bool
+	missRatio                          float64 // of its video, at its last request
 }
 
-func (s streamSet) recordRequest(request SegmentRequest) {
+func (s streamSet) recordRequest(request SegmentRequest, playing model.Traffic) {
 	stream := s[request.StreamID]
 	if stream == nil {
 		if len(s) == maxStreams {
@@ -34,6 +35,8 @@ func (s streamSet) recordRequest(request SegmentRequest) {
 		s[request.StreamID] = stream
 	}
 	stream.lastRequestAt, stream.hasReachedEnd = request.ArrivedAt, request.Remaining < 2*video.SegmentDuration
+	const prior = 0.01 // A video without traffic counts as uncached.
+	stream.missRatio = float64(min(1, (max(0, playing.Misses)+prior)/(max(0, playing.Requests)+prior)))
 }
 
 // takeCounts returns the changes since its previous call.
@@ -42,16 +45,19 @@ func (s streamSet) takeCounts(now time.Time) (counts model.StreamCounts) {
 		if now.Sub(stream.lastRequestAt) > departureTimeout {
 			if delete(s, id); stream.isActive && !stream.hasReachedEnd {
 				counts.NetDepartures++
+				counts.UncachedDepartures += stream.missRatio
 			}
 			continue
 		}
 		if !stream.isActive && now.Sub(stream.firstRequestAt) > activationDelay && stream.lastRequestAt.Sub(stream.firstRequestAt) >= minActiveSpan {
 			if stream.isActive = true; stream.isResumed {
 				counts.NetDepartures--
+				counts.UncachedDepartures -= stream.missRatio
 			}
 		}
 		if stream.isActive {
 			counts.Active++
+			counts.UncachedActive += stream.missRatio
 		}
 	}
 	return counts
