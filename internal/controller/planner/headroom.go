@@ -85,10 +85,15 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	lastingHeadroom := max(0, clusterHeadroom-reserve)
 	// The averages of a new planner have few samples, and an admission on their error is irrevocable.
 	confidentHeadroom := lastingHeadroom * min(1, p.videos.age/rateTimeConstantSeconds)
+	// Viewers also fall silent when a CDN begins to serve them, which only further starts can show.
+	probedUsage := pausedUsage * reserveFactor
+	if playingUsage < (1-lentReserveShare)*p.config.AdmissionReserve {
+		probedUsage = playingUsage
+	}
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
 		Budget:             model.StartBudget{Headroom: min(confidentHeadroom, burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
-		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
+		HotVideos:          p.planHotVideos(headrooms, probedUsage),
 		RequestUtilization: min(playingUsage, 1) / p.totals.requestRate,
 		LastingHeadroom:    lastingHeadroom,
 	}

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,4 +64,25 @@ func TestDepartedAudienceLeavesItsCapacityToTheNext(t *testing.T) {
 	if s.runWithStreams(60, arrivals{load: 50}); s.refusals > 0 {
 		t.Skipf("known issue known8_departed_audience: %d starts were refused at a load of %.2f", s.refusals, s.getLoad())
 	}
+}
+
+func TestStartsThatACDNServesAreAdmittedAfterItHasSilencedTheAudience(t *testing.T) {
+	s := newSimulation(simulationConfig{fullPolicy, 13, 1, 30, 1800, 0.01, 0.01})
+	s.planner = planner.New(planner.DefaultConfig, s.policy)
+	s.populate(1.2) // The CDN has lost its cache.
+	s.runWithStreams(40, arrivals{})
+	s.viewers = slices.DeleteFunc(s.viewers[:8], func(viewer simulatedViewer) bool { return viewer.videoIndex == 1 })
+	s.runWithStreams(45, arrivals{})
+	startWithoutRequests := func(seconds int) {
+		for range seconds {
+			playingCount := len(s.viewers)
+			s.startViewers(2*ticksPerSecond, func() int { return 1 }, 0)
+			s.viewers = s.viewers[:playingCount]
+			s.run(1, arrivals{})
+		}
+	}
+	startWithoutRequests(20)
+	s.refusals = 0
+	startWithoutRequests(30)
+	assert.Zero(t, s.refusals)
 }
