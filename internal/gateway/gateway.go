@@ -151,7 +151,7 @@ func Run(ctx context.Context, config Config) error {
 	process.Server.ConnContext = response.AddConnection
 	g.forwarder.Handle(process.Mux, process.Ready.Load, g.playback.ServeForwarded)
 	g.forwarder.ServeReads(process, g.reader)
-	control.PollGateway.Handle(process.Mux, g.handlePoll)
+	control.HandleGatewayPolls(process.Mux, g.handlePoll)
 	control.ListDelays.Handle(process.Mux, g.playback.ListDelays)
 	control.NotifyGateway.Handle(process.Mux, g.handleNotification)
 
