@@ -1394,6 +1394,7 @@ components:
               time: {type: string, format: date-time}
               kind: {$ref: "#/components/schemas/DelayKind"}
               gateway: {type: string}
+              reading_gateway: {type: string, description: "The gateway with the viewer's connection, if it read the segment."}
               video_id: {type: string}
               session: {type: string}
               stream: {type: string}

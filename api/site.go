@@ -42,7 +42,7 @@ type StandbyUpdate struct {
 	Revision  int64  `json:"revision"`
 	PrimaryID string `json:"primary_id,omitempty"`
 	Epoch     uint64 `json:"epoch,omitempty"`
-	// CurrentAt is a time before which a site that is a primary now has every takedown. The default is the present.
+	// CurrentAt is the time from which the site may lack takedowns. The default is that of its demotion.
 	CurrentAt    time.Time `json:"current_at,omitzero"`
 	LeaseSeconds float64   `json:"lease_seconds,omitempty"`
 	// IsMerged means that the site has no write which the new primary should get.

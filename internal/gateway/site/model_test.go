@@ -279,10 +279,10 @@ func (s *simulation) failOver(processCount uint64) {
 	require.NoError(s, err)
 	s.logStep("%s is promoted", promoted.clusterID)
 	writes := map[*modelSite]map[string][]string{former: {}, promoted: {}}
-	for range 10 {
-		writer, id := []*modelSite{former, promoted}[s.random.drawIndex(2)], videoIDs[s.random.drawIndex(len(videoIDs))]
+	for idCount, count := 1+s.random.drawIndex(len(videoIDs)), 0; count < 10; count++ {
+		writer, id := []*modelSite{former, promoted}[s.random.drawIndex(2)], videoIDs[s.random.drawIndex(idCount)]
 		time.Sleep(time.Millisecond + s.random.drawDuration(3*time.Second))
-		kind, err := s.writeRandomly(writer, id, slices.DeleteFunc(slices.Clone(allWrites), func(kind string) bool { return kind == "purge" })...)
+		kind, err := s.writeRandomly(writer, id, allWrites...)
 		require.NoError(s, err)
 		if kind != "" {
 			writes[writer][id] = append(writes[writer][id], kind)
@@ -294,6 +294,16 @@ func (s *simulation) failOver(processCount uint64) {
 			if descriptions[id] = s.describeVideo(writer, id); descriptions[id] != "absent" {
 				current, _ := writer.catalog.GetVideo(s.Context(), id)
 				currents = append(currents, current)
+			}
+		}
+	}
+	var purged []video.Reference
+	for _, writer := range []*modelSite{former, promoted} {
+		for _, id := range videoIDs {
+			state, err := writer.catalog.GetVideoState(s.Context(), id)
+			require.NoError(s, err)
+			for version := range state.RemovalOrders {
+				purged = append(purged, video.Reference{ID: id, Version: version})
 			}
 		}
 	}
@@ -315,6 +325,11 @@ func (s *simulation) failOver(processCount uint64) {
 		s.checkMerge(id, site.Time, before[former][id], before[promoted][id], writes[former][id], writes[promoted][id])
 		s.timelines[id] = nil
 		s.recordPermissions(id)
+	}
+	for _, reference := range purged {
+		if placement, err := promoted.catalog.GetVersion(s.Context(), reference); err == nil {
+			require.False(s, placement.Availability.Allows(time.Now()), "the merge has undone the purge of v%d of video %s", s.findUpload(&placement.Record), reference.ID)
+		}
 	}
 	for _, current := range currents {
 		isStored := slices.ContainsFunc([]*modelSite{former, promoted}, func(site *modelSite) bool {
@@ -346,6 +361,12 @@ func (s *simulation) checkMerge(id string, promotedAt time.Time, former, promote
 		require.Equal(s, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)
 	case lastWrite == "withdraw", (lastWrite == "delete" || lastWrite == "repeated delete") && !slices.Contains(formerWrites, "upload"):
 		require.NotContains(s, merged, "IsWithdrawn:false", "the merge has undone the new primary's takedown of video %s", id)
+	}
+	// The version that was mirrored last must not outlast its delete, whatever the former primary has uploaded since.
+	if slices.Contains(formerWrites, "delete") && !slices.Contains(formerWrites, "undelete") && !slices.Contains(promotedWrites, "undelete") && merged != "absent" {
+		current, err := s.primary.catalog.GetVideo(s.Context(), id)
+		require.NoError(s, err)
+		require.True(s, current.CreatedAt.After(promotedAt) || !current.Availability.Allows(time.Now()), "the merge has undone the former primary's delete of video %s", id)
 	}
 	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })
 	if isChanged && strings.Fields(former)[0] != strings.Fields(merged)[0] && (former != "absent" || !slices.Contains(promotedWrites, "upload")) {

@@ -124,8 +124,10 @@ func (s *Server) Demote(writer http.ResponseWriter, request *http.Request) error
 	}
 	return s.editSite(writer, request, update.Revision, func(state *catalog.SiteState) {
 		if !state.IsStandby {
-			now := s.catalog.Now()
-			state.Site = state.Demote(slices.MinFunc([]time.Time{now, cmp.Or(update.CurrentAt, now)}, time.Time.Compare))
+			state.Site = state.Demote(s.catalog.Now())
+		}
+		if !update.CurrentAt.IsZero() && update.CurrentAt.Before(state.Since) {
+			state.Since = update.CurrentAt.UTC()
 		}
 		state.PeerID, state.Epoch, state.NeedsMerge = cmp.Or(update.PrimaryID, state.PeerID), max(state.Epoch, update.Epoch), state.NeedsMerge && !update.IsMerged
 		state.Lease = cmp.Or(time.Duration(update.LeaseSeconds*float64(time.Second)), state.Lease, DefaultLease)

@@ -127,6 +127,9 @@ func (s *VideoState) newSnapshot() *videostate.Snapshot {
 			continue
 		} else if version.Deletion.DeletedAt.After(deletedAt) {
 			deletedAt, snapshot.Deleter, snapshot.DeletedAvailability = version.Deletion.DeletedAt, version.Deletion.Actor, version.Availability
+			if snapshot.DeletionOrder > version.GetMaxPlacementOrder() { // A later delete has found no video.
+				snapshot.Deleter = video.Actor{}
+			}
 		}
 		snapshot.Versions = append(snapshot.Versions, videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder})
 	}

@@ -12,6 +12,9 @@ import (
 // maxCommitDelay bounds how far the order of a write may precede its entry in the change log.
 const maxCommitDelay = 15 * time.Second
 
+// mergedAddress marks a delete that a merge has applied, unlike one of a client.
+const mergedAddress = "former primary"
+
 // getOrder returns the order of the last write of the ID, apart from its files.
 func (s *Snapshot) getOrder() uint64 {
 	if s.Current == nil {
@@ -51,12 +54,23 @@ func (m *merger) mergeVersions() {
 	isUnknown := theirs != nil && m.local.FindVersion(theirs.Version) == nil && !m.local.HasRemoved(theirs.Version)
 	switch hasWritten := m.former.getOrder() > 0 && m.former.getOrder() >= m.mirroredOrder; {
 	case !hasWritten && !isUnknown:
+	case theirs != nil && m.local.HasRemoved(theirs.Version):
+		m.addConflict("the former primary has version %s, which was destroyed here", theirs.GetPublicVersion())
+		if ours != nil && m.hasTakenDown(ours) {
+			m.adoptRestricted(*ours, video.Availability{IsWithdrawn: true})
+		}
 	case m.local.getOrder() < m.promotionOrder, ours == nil && isUnknown && schema.EncodeTime(theirs.FirstCreatedAt) > m.local.DeletionOrder:
 		m.adoptState(theirs)
+	case ours == nil && isUnknown && m.local.Deleter.Address == mergedAddress:
+		m.adoptRestricted(*theirs, m.local.DeletedAvailability) // An earlier step has applied the delete that preceded it.
+		m.addConflict("the former primary has deleted the video, and its next one is current, with the restrictions of both")
 	case ours == nil && isUnknown:
 		m.addConflict("the former primary has version %s of a video that was deleted here; its trash keeps it", theirs.GetPublicVersion())
 	case ours == nil:
-	case m.hasDeleted(ours):
+	case theirs != nil && m.hasTakenDown(ours):
+		m.adoptRestricted(*theirs, ours.Availability)
+		m.addConflict("the former primary has deleted or purged the version that was changed here; its own is current, with the restrictions of both")
+	case m.hasTakenDown(ours):
 		m.adoptState(nil)
 		m.addConflict("the former primary has deleted a video that was changed here; it is in the trash")
 	case theirs == nil:
@@ -70,11 +84,19 @@ func (m *merger) mergeVersions() {
 
 func (m *merger) adoptState(current *video.Record) {
 	m.merged.Current, m.merged.DeletionOrder, m.merged.Deleter, m.merged.DeletedAvailability = current, m.former.DeletionOrder, m.former.Deleter, m.former.DeletedAvailability
+	m.merged.Deleter.Address = mergedAddress
 }
 
-// hasDeleted reports whether a delete of the former primary that was not mirrored covers the bytes of ours.
-func (m *merger) hasDeleted(ours *video.Record) bool {
-	return m.former.Current == nil && m.former.DeletionOrder > m.local.DeletionOrder && schema.EncodeTime(ours.CreatedAt) < min(m.promotionOrder, m.former.DeletionOrder)
+func (m *merger) adoptRestricted(current video.Record, availability video.Availability) {
+	current.Availability = current.Availability.Intersect(availability)
+	m.adoptState(&current)
+}
+
+// hasTakenDown reports whether a purge or a delete of the former primary that was not mirrored covers the bytes of ours.
+func (m *merger) hasTakenDown(ours *video.Record) bool {
+	isDeleted := m.former.Current == nil || !m.former.Current.FirstCreatedAt.Equal(ours.FirstCreatedAt)
+	return m.former.Current != nil && m.former.HasRemoved(ours.Version) ||
+		isDeleted && m.former.DeletionOrder > m.local.DeletionOrder && schema.EncodeTime(ours.CreatedAt) < min(m.promotionOrder, m.former.DeletionOrder)
 }
 
 func (m *merger) mergeLiveVersions(ours video.Record, theirs *video.Record, isUnknown, hasWritten bool) {
@@ -95,7 +117,7 @@ func (m *merger) mergePatterns() {
 	for _, ours := range m.local.Versions {
 		theirs := m.former.FindVersion(ours.Version)
 		switch {
-		case m.former.HasRemoved(ours.Version) && (m.merged.Current == nil || !m.merged.Current.Version.IsSibling(ours.Version)):
+		case m.former.HasRemoved(ours.Version) && (m.merged.Current == nil || m.local.Current == nil || m.local.Current.Version != ours.Version):
 			m.merged.Removed = append(slices.Clip(m.merged.Removed), ours.Version)
 			continue
 		case theirs == nil || slices.Equal(ours.Patterns, theirs.Patterns):
