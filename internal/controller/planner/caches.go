@@ -11,8 +11,9 @@ import (
 )
 
 // maxMemoryHitRatio limits the hits that admission owes to memory alone being assigned. A rolling restart can empty all
-// of it within minutes, and the reserve and the buffers cover the rise of the load only up to about this ratio.
-const maxMemoryHitRatio = 0.3
+// of it within minutes, and the reserve and the buffers cover the rise of the load only up to about 30% of the bytes. The ratio
+// counts objects, of which the small ones hit more often.
+const maxMemoryHitRatio = 0.4
 
 // cacheForecast describes the caches and windows once seeks and time have dispersed all viewers over their videos.
 type cacheForecast struct {
@@ -56,6 +57,7 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	if forecast.durableHitRatio = forecast.flashHitRatio; cacheOnlyBytes < assignedBytes { // Otherwise flash has what memory has.
 		forecast.durableHitRatio = min(forecast.flashHitRatio, maxMemoryHitRatio)
 	}
+	p.videos.reads.uncountedHitRatio = forecast.flashHitRatio - forecast.durableHitRatio
 	cacheOnlyBytes *= 1 - forecast.getMeasuredFlashWeight()
 	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
 	var windowBytes, nodeCacheBytes float64
@@ -97,6 +99,17 @@ func (c cacheForecast) getMeasuredFlashWeight() float64 {
 
 // computeMissRatio returns that of a video's viewers once they have dispersed. A crowd that does not seek yet may begin to.
 func (c cacheForecast) computeMissRatio(state *videoState) float64 {
+	ratio := c.computeUnassignedMissRatio(state)
+	if c.durableHitRatio >= c.flashHitRatio {
+		return (1 - c.flashHitRatio) * ratio
+	}
+	refilled := c
+	refilled.residence, refilled.nodeResidence = c.refilledResidence, c.refilledResidence
+	return max((1-c.flashHitRatio)*ratio, min((1-c.durableHitRatio)*ratio, refilled.computeUnassignedMissRatio(state)))
+}
+
+// computeUnassignedMissRatio is computeMissRatio for the caches that follow the present viewers.
+func (c cacheForecast) computeUnassignedMissRatio(state *videoState) float64 {
 	density := computeDensity(state)
 	// Paused servers take their share of the cache with them. Others cache an object again at its next
 	// request, and buffers absorb the misses of the first refillSeconds.
@@ -107,7 +120,7 @@ func (c cacheForecast) computeMissRatio(state *videoState) float64 {
 		gatewayRatio := computeColdMissRatio(density / c.gatewayCount)
 		ratio = max(ratio, computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density))
 	}
-	return max((1-c.flashHitRatio)*ratio, min((1-c.durableHitRatio)*ratio, math.Exp(-c.refilledResidence*density)))
+	return ratio
 }
 
 // computeColdMissRatio returns the peak miss ratio of a cache that has not seen the whole video. After the time

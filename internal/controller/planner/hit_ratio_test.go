@@ -34,10 +34,18 @@ func TestReadsWithAnotherReplicaAddNoLoadInAPause(t *testing.T) {
 }
 
 func TestMemoryBeyondTheReserveCountsOnlyIfViewersRefillIt(t *testing.T) {
-	caches := cacheForecast{flashHitRatio: 0.6, durableHitRatio: maxMemoryHitRatio, refilledResidence: 1000, gatewayCount: 1}
+	caches := cacheForecast{flashHitRatio: 0.7, durableHitRatio: maxMemoryHitRatio, refilledResidence: 1000, gatewayCount: 1}
 	forecastMissRatio := func(requestRate float32) float64 {
 		return caches.computeMissRatio(&videoState{placement: &video.Placement{Record: video.Record{ObjectCount: 1000}}, playing: model.Traffic{Requests: requestRate}})
 	}
 	require.InDelta(t, 1-maxMemoryHitRatio, forecastMissRatio(0.01), 1e-9)
-	require.InDelta(t, 0.4, forecastMissRatio(100), 1e-9)
+	require.InDelta(t, 0.3, forecastMissRatio(100), 1e-9)
+}
+
+func TestHitsThatTheForecastTakesAsLostAreNotLostAgainInAPause(t *testing.T) {
+	reads := model.Traffic{Misses: 1e6, Operations: 1e6}
+	profile := readProfile{ReadProfile: model.ReadProfile{FlashReplicaObjects: 9e6, LaterFlashObjects: 9e6, LaterMisses: 1e6}, delivered: reads}
+	require.InDelta(t, 9, profile.computeFallbackGrowth(readUnit{perOperation: 1}), 0.01)
+	profile.uncountedHitRatio = 0.5
+	require.InDelta(t, 0.4/0.6, profile.computeFallbackGrowth(readUnit{perOperation: 1}), 0.01)
 }

@@ -19,6 +19,8 @@ const (
 type readProfile struct {
 	model.ReadProfile
 	delivered model.Traffic
+	// uncountedHitRatio is the part of computeFlashHitRatio that the latest forecast takes as lost already.
+	uncountedHitRatio float64
 }
 
 func (r *readProfile) addReports(reports []model.Demand, elapsed float64) {
@@ -70,5 +72,10 @@ func (r *readProfile) computeFallbackGrowth(unit readUnit) float64 {
 	replicaLoad, totalLoad := unit.countReads(r.DiskReplicas), unit.countReads(r.delivered)
 	addedLoad := (fallbackFactor - 1) * max(0, replicaLoad-unit.countReads(r.DiskAlternatives))
 	missCost := (totalLoad + addedLoad) / (float64(r.delivered.Misses) + 1)
-	return (addedLoad + r.FlashReplicaObjects*missCost) / (totalLoad + 1)
+	hitCount := r.FlashReplicaObjects
+	if r.uncountedHitRatio > 0 {
+		countedRatio := r.computeFlashHitRatio() - r.uncountedHitRatio
+		hitCount = min(hitCount, float64(r.delivered.Misses)*countedRatio/(1-countedRatio))
+	}
+	return (addedLoad + hitCount*missCost) / (totalLoad + 1)
 }
