@@ -10,3 +10,6 @@ func GetReadingSender(request *http.Request) string {
 	}
 	return ""
 }
+
+// HasCurrentSender is false for a request from a gateway of v0.7.0, which drops the header Via and paces no response.
+func HasCurrentSender(request *http.Request) bool { return len(request.Header[requestIDHeader]) > 0 }

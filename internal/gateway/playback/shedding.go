@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/shedding"
 )
 
@@ -11,6 +12,9 @@ import (
 func (s *streamRequest) selectSignal(isBufferReported bool) {
 	// The nginx example is a cache too.
 	if s.hasSentSlice || len(s.resource.Slices) == 0 || shedding.IsFromCache(s.request) || s.request.Header.Get("Prefer") == excessSlotPreference {
+		return
+	}
+	if s.isForwarded && !forwarding.HasCurrentSender(s.request) {
 		return
 	}
 	request := shedding.Request{

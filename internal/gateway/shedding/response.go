@@ -2,6 +2,7 @@ package shedding
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -17,13 +18,11 @@ const (
 	holdHeader = "Vodstore-Hold"
 	// heldByteCount divides a hold. Shaka Player abandons a response after 5 s without a byte.
 	heldByteCount = 4
+	// maxLimitedAge, in seconds, lets a cache that has not declared itself absorb a crowd, and soon forget a limit.
+	maxLimitedAge = 10
 )
 
-var (
-	unlimitedCMSD = formatCMSD(UnlimitedBitrate)
-	// limitedCacheControl lets a cache that has not declared itself absorb a crowd, and soon forget the limit.
-	limitedCacheControl = []string{"public, max-age=10"}
-)
+var unlimitedCMSD = formatCMSD(UnlimitedBitrate)
 
 func formatCMSD(maxBitrate float64) []string {
 	return []string{`"vodstore";mb=` + strconv.Itoa(int(math.Max(1, maxBitrate/1000)))}
@@ -42,7 +41,11 @@ func (s *Signal) SetHeaders(header http.Header) {
 	if s.MaxBitrate == UnlimitedBitrate {
 		header[cmsdHeader] = unlimitedCMSD
 	} else if s.IsLimited() {
-		header[cmsdHeader], header["Cache-Control"] = formatCMSD(s.MaxBitrate), limitedCacheControl
+		header[cmsdHeader] = formatCMSD(s.MaxBitrate)
+		var maxAge int
+		if _, err := fmt.Sscanf(header.Get("Cache-Control"), "public, max-age=%d", &maxAge); err == nil && maxAge > maxLimitedAge {
+			header.Set("Cache-Control", fmt.Sprintf("public, max-age=%d", maxLimitedAge))
+		}
 		delete(header, "Etag") // A revalidation would keep the limit in the cache.
 	}
 	if s.Hold > 0 {

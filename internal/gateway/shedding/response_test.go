@@ -57,11 +57,23 @@ func TestWriterWithholdsOnlyTheLastBytes(t *testing.T) {
 
 func TestCachesKeepALimitOnlyBriefly(t *testing.T) {
 	setHeaders := func(maxBitrate float64) http.Header {
-		header := http.Header{"Etag": {`"1"`}, "Cache-Control": {"immutable"}}
+		header := http.Header{"Etag": {`"1"`}, "Cache-Control": {"public, max-age=86400"}}
 		(&Signal{MaxBitrate: maxBitrate}).SetHeaders(header)
 		return header
 	}
 	require.Equal(t, http.Header{"Cmsd-Dynamic": {`"vodstore";mb=4750`}, "Cache-Control": {"public, max-age=10"}}, setHeaders(4.75e6))
-	require.Equal(t, http.Header{"Cmsd-Dynamic": {`"vodstore";mb=1000000000`}, "Cache-Control": {"immutable"}, "Etag": {`"1"`}}, setHeaders(UnlimitedBitrate))
-	require.Equal(t, http.Header{"Cache-Control": {"immutable"}, "Etag": {`"1"`}}, setHeaders(0))
+	require.Equal(t, http.Header{"Cmsd-Dynamic": {`"vodstore";mb=1000000000`}, "Cache-Control": {"public, max-age=86400"}, "Etag": {`"1"`}}, setHeaders(UnlimitedBitrate))
+	require.Equal(t, http.Header{"Cache-Control": {"public, max-age=86400"}, "Etag": {`"1"`}}, setHeaders(0))
+}
+
+func TestLimitNeverExtendsCaching(t *testing.T) {
+	for original, expected := range map[string]string{
+		"no-store":                         "no-store",
+		"public, max-age=3, immutable":     "public, max-age=3, immutable",
+		"public, max-age=86400, immutable": "public, max-age=10",
+	} {
+		header := http.Header{"Cache-Control": {original}}
+		(&Signal{MaxBitrate: 1e6}).SetHeaders(header)
+		require.Equal(t, expected, header.Get("Cache-Control"))
+	}
 }
