@@ -33,14 +33,17 @@ func (s *Server) Serve(writer http.ResponseWriter, request *http.Request) error 
 }
 
 func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForwarded bool) (err error) {
+	var paced *shedding.Writer
 	if !isForwarded {
-		paced := shedding.NewWriter(writer)
-		defer paced.Finish(request.Context())
+		paced = shedding.NewWriter(writer)
 		writer = paced
 	}
 	access := &grant{server: s, request: request, lease: takedown.Lease{CommitOrder: takedown.UnknownCommitOrder, TrackedAt: time.Now()}}
 	guard := access.newGuard(writer)
 	defer guard.Finish(&err)
+	if paced != nil {
+		defer paced.Finish(request.Context()) // It runs first, so that guard can end the hold.
+	}
 	if !isForwarded && request.Header.Get("Prefer") == excessSlotPreference && !IsDirectLink(request.URL.Path) {
 		access.request = guard.LimitWait(slowReadTimeout, errSlowRead)
 	}
