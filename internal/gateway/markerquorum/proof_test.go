@@ -142,6 +142,7 @@ func TestNoProofBesideANodeOfThePreviousRelease(t *testing.T) {
 
 // Nodes 1 to 8 of 12 run beside the prover. The other side has declared them lost, and replaced them by nodes 13 to 20.
 func TestOverwriteDoesNotEscapeAQuorumOfLostNodes(t *testing.T) {
+	var proofErr error
 	synctest.Test(t, func(t *testing.T) {
 		const lostCount = 8
 		prover := newProver(createNodes(12), func(id video.NodeID) *control.LastWrite {
@@ -160,8 +161,9 @@ func TestOverwriteDoesNotEscapeAQuorumOfLostNodes(t *testing.T) {
 		}
 		position := kv.Position{Revision: 9, CurrentAt: time.Now()}
 		require.NoError(t, markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes).Write(t.Context(), batch))
-		if prover.CheckUnchanged(t.Context(), "film", position, false) == nil {
-			t.Skip("known issue lost_quorum_starts_replaced_version: 8 lost nodes prove a version current that an acknowledged upload has replaced")
-		}
+		proofErr = prover.CheckUnchanged(t.Context(), "film", position, false)
 	})
+	if proofErr == nil {
+		t.Skip("known issue lost_quorum_starts_replaced_version: 8 lost nodes prove a version current that an acknowledged upload has replaced")
+	}
 }
