@@ -33,8 +33,10 @@ type pausedViewers struct {
 	// duplicateCount is that of the streams that have appeared without a start or a pause. While a gateway is slow
 	// or cut off, others serve its streams too, and the end of that is no pause.
 	duplicateCount float64
-	activeSeconds  float64 // the time for which there have been streams
-	isInBurst      bool
+	// expiredCount is that of the viewers who have paused for over maxViewerPause, and may still resume.
+	expiredCount  float64
+	activeSeconds float64 // the time for which there have been streams
+	isInBurst     bool
 	// paused and resumed are ordered by expiresAt.
 	paused, resumed []viewerGroup
 	// playing has the audience of each step, for departureLag. viewerLoad is that of its first entry before the last burst.
@@ -87,17 +89,25 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	} else if v.recentRate < 0 {
 		// Streams that a new planner finds, or that replace those of a lost gateway, are no duplicates.
 		count := v.resumeViewers((expectedRate-v.recentRate)*elapsed, now)
+		lateCount := min(count, v.expiredCount)
+		count, v.expiredCount = count-lateCount, v.expiredCount-lateCount
 		if v.activeSeconds > 2*departureTimeConstantSeconds && activeCount > v.usualCount {
 			v.duplicateCount += count
 		}
 	}
 	v.duplicateCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.duplicateCount
+	v.expiredCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.expiredCount
 	gain := computeGain(elapsed, departureTimeConstantSeconds)
 	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
 	v.departures.update(uncachedRate, uncachedCount, burstRate, elapsed)
 	v.usualCount += gain * (activeCount - v.usualCount)
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
 	v.playing = slices.DeleteFunc(v.playing, hasExpired)
+	for _, group := range v.paused {
+		if hasExpired(group) {
+			v.expiredCount += group.count
+		}
+	}
 	v.paused, v.resumed = slices.DeleteFunc(v.paused, hasExpired), slices.DeleteFunc(v.resumed, hasExpired)
 }
 

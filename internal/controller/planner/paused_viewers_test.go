@@ -71,6 +71,11 @@ func TestStreamsThatReturnToOneGatewayHaveNotPaused(t *testing.T) {
 	assert.Less(t, runDepartures(0, 30), 100.0)
 	runDepartures(80, 10)
 	assert.Greater(t, runDepartures(0, 30), 720.0, "these have paused")
+	assert.Zero(t, runDepartures(0, 300))
+	runDepartures(-80, 10)
+	runDepartures(0, 60)
+	runDepartures(80, 10)
+	assert.Greater(t, runDepartures(0, 30), 600.0, "viewers who resumed after a long pause have paused again")
 }
 
 func TestExitsKeepNoCapacity(t *testing.T) {

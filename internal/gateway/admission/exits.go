@@ -12,8 +12,8 @@ const (
 	// A connection is a player's own once it has carried only that player's stream for minOwnSpan.
 	minOwnSpan = 2 * video.SegmentDuration
 	// A player that exits closes it before the next request is due, and closeMargin covers the interval of
-	// TakeCount. A later close may be the idle timeout of a paused player.
-	closeMargin = 1200 * time.Millisecond
+	// TakeCount. A later close may be the idle timeout of a paused player, which is 5 s in many clients.
+	closeMargin, maxCloseDelay = 800 * time.Millisecond, 4800 * time.Millisecond
 	// exitDelay equals the silence after which demand.Tracker counts a departure.
 	exitDelay = 16 * time.Second
 )
@@ -83,7 +83,7 @@ func (c *ExitCounter) TakeCount(now time.Time) (exitCount int) {
 			}
 			c.releaseConnection(stream)
 			delete(c.streams, id)
-		case stream.connection != nil && silence <= stream.segmentDuration+closeMargin && stream.requestedAt.Sub(stream.ownedAt) >= minOwnSpan:
+		case stream.connection != nil && silence <= min(stream.segmentDuration+closeMargin, maxCloseDelay) && stream.requestedAt.Sub(stream.ownedAt) >= minOwnSpan:
 			stream.hasClosed = stream.connection.IsClosed()
 		}
 	}

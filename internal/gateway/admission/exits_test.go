@@ -21,7 +21,7 @@ func TestOnlyAPromptCloseOfAnOwnConnectionIsAnExit(t *testing.T) {
 	}{
 		"exit":             {0, 23, never, false, time.Hour, 1},
 		"pause":            {0, never, never, false, time.Hour, 0},
-		"idle timeout":     {0, 27, never, false, time.Hour, 0},
+		"idle timeout":     {0, 25, never, false, time.Hour, 0},
 		"proxy":            {0, 23, never, true, time.Hour, 0},
 		"short connection": {16, 21, never, false, time.Hour, 0},
 		"new connection":   {0, 21, 28, false, time.Hour, 0},
