@@ -65,7 +65,12 @@ func (c *calibration) update(f *fleet, videos *videoTable, elapsed float64) {
 	}
 	var measured float64
 	for node, capacity := range f.capacities {
-		measured += capacity * f.nodes[node].Status.Utilization / video.DataFragments
+		utilization := f.nodes[node].Status.Utilization
+		// The plan puts all load on the homes. What read replicas have taken to a new server is no longer on those.
+		if 2*f.nodes[node].Status.StoredBytes*int64(f.upCount) < f.storedBytes {
+			utilization = min(utilization, f.utilizations[node])
+		}
+		measured += capacity * utilization / video.DataFragments
 	}
 	// A server's utilization lags by half as much as readRate does.
 	c.recent += computeGain(elapsed, rateTimeConstantSeconds/2) / computeGain(videos.age, rateTimeConstantSeconds/2) * (measured - c.recent)
