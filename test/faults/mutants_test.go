@@ -136,6 +136,10 @@ func TestMutants(t *testing.T) {
 		if *runsMutants && mutant.testName != "" {
 			t.Run(mutant.name, func(t *testing.T) {
 				t.Parallel()
+				if mutant.testPackage == "./test/metadata" { // Compiling its nodes must not count toward the timeout.
+					output, err := mutant.runGo(t, "build", "./internal/...")
+					require.NoError(t, err, output)
+				}
 				output, _ := mutant.runGo(t, "test", "-vet=off", "-timeout=3m", mutant.testPackage, "-run", "^"+mutant.testName+"$")
 				require.True(t, strings.Contains(output, "--- FAIL: "+mutant.testName), "expected a failure of %s:\n%.4000s", mutant.testName, output)
 			})

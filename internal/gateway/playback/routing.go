@@ -38,7 +38,8 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForw
 		paced = shedding.NewWriter(writer)
 		writer = paced
 	}
-	access := &grant{server: s, request: request, lease: takedown.Lease{CommitOrder: takedown.UnknownCommitOrder, TrackedAt: time.Now()}}
+	arrivedAt := time.Now()
+	access := &grant{server: s, request: request, lease: takedown.Lease{CommitOrder: takedown.UnknownCommitOrder, TrackedAt: arrivedAt}}
 	guard := access.newGuard(writer)
 	defer guard.Finish(&err)
 	if paced != nil {
@@ -50,7 +51,7 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForw
 	stream, err := s.routePlayback(guard, access, isForwarded)
 	if stream == nil {
 		if !isForwarded {
-			s.recordRouting(access.request, access.lease.TrackedAt, err)
+			s.recordRouting(access.request, arrivedAt, err)
 		}
 		return err
 	}

@@ -32,6 +32,7 @@ function undeleteVideo({ id, version }) {
 async function undeleteVideos(videos) {
   const firstDeletes = new Map(videos.toSorted((a, b) => Date.parse(b.deleted_at) - Date.parse(a.deleted_at)).map((video) => [video.id, video]));
   if (!(await askConfirmation(`Restore ${formatCount(firstDeletes.size, "video")}? Viewers can play them again.`, "Restore", { className: "primary" }))) return;
+  /** @type {string[]} */
   const failures = [];
   for (const video of firstDeletes.values()) await undeleteVideo(video).catch((error) => failures.push(describeError(error)));
   showNotice(`Restored ${firstDeletes.size - failures.length} of ${formatCount(firstDeletes.size, "video")}. ${failures[0] ?? ""}`, failures.length > 0 ? "bad" : "good");
