@@ -40,3 +40,22 @@ versitygw's strings alias reused buffers, and it sets no timeouts. Both are hand
 
 It opens a connection for each PUT, closes it without reading the response, and rewrites the playlist after each segment. Ordering by the start of the handler seemed enough, but the first real run kept a playlist without `ENDLIST`. Ordering by `accept` gave 6 correct runs of 6.
 With `-http_persistent` it closes with unread responses, so its kernel resets the connection and the last files never arrive. No server that is slower than ffmpeg can prevent that; the commit refuses the result.
+
+## A delete during the first commit
+
+A tester deleted all objects while the first commit ran. The deletes found no video, and the commit's condition covered only the video, so it published them. Now the later of the two log entries finds the other: a commit checks for its entry after it has logged its list, and a delete aborts the upload of a logged list.
+
+## Speed
+
+`go run ./test/peers ladder`: 10 connections, 12 servers on 6 cores, one ext4 loop device, three alternating runs. Other work shared the disk below it.
+
+| | vodstore: write + commit, s | MinIO, s | Disk operations of the write, share of MinIO's | CPU s, vodstore / MinIO |
+| --- | --- | --- | --- | --- |
+| 10,807 files, 2.8 GB | 55+7, 49+8, 57+8 | 49, 48, 48 | 0.29, 0.29, 0.32 | 144-166 / 217-227 |
+| 2,707 files, 2.8 GB | 17+9, 27+8, 23+17 | 17, 18, 18 | 0.22, 0.23, 0.23 | 70-88 / 79-83 |
+
+**Both targets are missed for 10,807 files:** it takes 1.2 to 1.35 times MinIO's time, and over a quarter of its operations. With 10 clients a pack has at most 10 objects, and is a chain of five synchronous steps: intent, fragments, commit, markers, publication. A second pack in flight would shorten the time and raise the operations. The commit stores every byte again, which MinIO never does.
+
+At first a pack took whatever had queued, so the clients alternated in two groups: 373,000 operations. Waiting for the last pack's clients, for no longer than that pack took, gave 138,000 (one run each, on loaded cores).
+
+Beside 385 viewers at 90% of the capacity (`outage-site.yaml` with one gateway), 10 writers staged 6 to 7 objects a second. On two seeds no viewer stalled and no start was refused, as without them.
