@@ -49,6 +49,8 @@ type PlaybackStatus struct {
 	StartupP99Seconds float64 `json:"startup_p99_seconds"`
 	// StallRatio is the stalled fraction of the watch time, estimated from the segments that missed their deadlines.
 	StallRatio float64 `json:"stall_ratio"`
+	// AdmissionUsage is the admitted load over the load at which the disks' limit begins to refuse starts.
+	AdmissionUsage float64 `json:"admission_usage"`
 	// LimitingResource is the most frequent cause of refused starts and stalls, or empty without any.
 	LimitingResource Resource `json:"limiting_resource,omitempty"`
 	// LimitingNodes names the gateways or storage nodes that lack it, unless the whole fleet does.

@@ -131,6 +131,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send("active_videos", "Video versions that the planner tracks.", float64(statistics.ActiveVideos), nil)
 	send("extra_copies", "Extra copies of hot videos.", float64(statistics.ExtraCopies), nil)
 	send("extra_copy_bytes", "Bytes of the extra copies.", float64(statistics.ExtraBytes), nil)
+	send("admission_usage_ratio", "Admitted load over the load at which the disks' limit begins to refuse starts.", statistics.AdmissionUsage, nil)
 	l.sendSheddingGauges(send)
 }
 

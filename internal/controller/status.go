@@ -47,6 +47,7 @@ func (l *leader) getStatus() *api.Status {
 		Replicas:   l.replicas.GetStatus(),
 		Garbage:    l.collector.GetStatus(),
 	}
+	status.Playback.AdmissionUsage = l.planning.planner.GetStatistics().AdmissionUsage
 	status.Repairs, status.Moves = l.mover.GetProgress(l.repairer.CountPendingCopies())
 	status.Durability.UnauditedNodes, status.Garbage.UnknownCopies = report.UnauditedNodeCount, report.UnknownCopyCount
 	status.Durability.Stale = status.Durability.Stale || report.HasUncountedNodes(view)

@@ -3,7 +3,8 @@
 
     test/bench/capacity.py --bench ./vodstore library=150,165 zones=220 clips=130
 
-A row's loads run in turn on one cluster, and end with the first that fails. It needs root, and for each
+A row's loads run in turn on one cluster, and end with the first that fails, unless "auto" follows it.
+That load is the admission limit that the previous trial suggests. The script needs root, and for each
 row that runs at once about 5 cores and 20 GB in --temp-dir. No trial runs beside a set-up.
 """
 import argparse
@@ -21,13 +22,15 @@ SCENARIOS = pathlib.Path(__file__).resolve().parents[2] / "scenarios"
 PORTS_PER_ROW = 200
 # The set-up ends with a trial that is too small to teach the cluster anything.
 SET_UP_ARGUMENTS = ["--viewers-per-disk", "0.5", "--set", "{duration: 4s, warmup: 4s, ramp: 0s}"]
-COLUMNS = "{:<12} {:>7} {:>7} {:>7} {:>7} {:>6} {:>9} {:>7} {:>4} {:>6} {:>6}  {}"
+COLUMNS = "{:<11} {:>4} {:>5} {:>4} {:>5} {:>5} {:>14} {:>9} {:>4} {:>25} {:>4} {:>6} {:>6}  {}"
+HEADER = ("row", "load", "plays", "503s", "stall", "p99 s", "busy/p90/most", "usage/max", "ms", "play/drop/waste/seek/hicc", "ops", "Mbit/s", "lag", "result")
+DISK_TIME_KEYS = ("played_ms", "unplayed_ms", "undelivered_ms", "positioning_ms", "hiccup_ms")
 
 
 @dataclasses.dataclass
 class Row:
     name: str
-    loads: list[float]
+    loads: list[float | None]  # None stands for auto.
     base_port: int = 0
     cluster_directory: pathlib.Path | None = None
     lines: list[str] = dataclasses.field(default_factory=list)
@@ -37,7 +40,9 @@ def parse_row(text: str) -> Row:
     name, _, loads = text.partition("=")
     if not (SCENARIOS / f"capacity-{name}.yaml").exists():
         raise argparse.ArgumentTypeError(f"{SCENARIOS} has no capacity-{name}.yaml")
-    return Row(name, [float(load) for load in loads.split(",") if load])
+    if loads.startswith("auto"):
+        raise argparse.ArgumentTypeError(f"the first load of {name} is auto, expected a number")
+    return Row(name, [None if load == "auto" else float(load) for load in loads.split(",") if load])
 
 
 def run_bench(options: argparse.Namespace, row: Row, label: str, arguments: list[str]) -> dict | None:
@@ -65,20 +70,34 @@ def run_bench(options: argparse.Namespace, row: Row, label: str, arguments: list
 def format_report(row: Row, load: float, report: dict) -> str:
     window = report["windows"][0]
     summary, findings = window["summary"], report["cluster"]["findings"]
+    disk_time = findings["disk_time"]
     return COLUMNS.format(
         row.name, f"{load:g}", f"{summary['playing_viewers_per_disk']:.1f}", window["counts"]["refusals"], f"{summary['stalled_viewer_share']:.2%}",
-        f"{summary['startup_p99_seconds']:.2f}", f"{findings['mean_utilization']:.2f}/{findings['max_utilization']:.2f}",
-        f"{findings.get('disk_ms_per_played_segment', 0):.1f}", f"{findings.get('disk_operations_per_played_segment', 0):.2f}",
-        f"{summary.get('played_mbps', 0):.2f}", report["lag"], "pass" if report["passed"] else "FAIL " + "; ".join(report["failures"])[:50])
+        f"{summary['startup_p99_seconds']:.2f}",
+        f"{findings['mean_utilization']:.2f}/{disk_time['p90_utilization']:.2f}/{findings['max_utilization']:.2f}",
+        f"{findings['mean_admission_usage']:.2f}/{findings['max_admission_usage']:.2f}", f"{findings.get('disk_ms_per_played_segment', 0):.1f}",
+        "/".join(f"{disk_time[key]:.1f}" for key in DISK_TIME_KEYS), f"{findings.get('disk_operations_per_played_segment', 0):.2f}",
+        f"{summary.get('played_mbps', 0):.2f}", report["lag"], "pass" if report["passed"] else "FAIL " + "; ".join(report["failures"])[:90])
+
+
+def estimate_limit(load: float, report: dict) -> float:
+    """Returns the load at which the peak of the trial that report describes would just have been admitted."""
+    window, usage = report["windows"][0], report["cluster"]["findings"]["max_admission_usage"]
+    if window["counts"]["refusals"] > 0:
+        return round(min(load, window["summary"]["playing_viewers_per_disk"]) * 0.98)
+    return round(load / max(usage, 0.8))
 
 
 def run_trials(options: argparse.Namespace, row: Row) -> None:
-    for load in row.loads:
+    report = None
+    for index, load in enumerate(row.loads):
+        load = load or estimate_limit(row.loads[index - 1], report)
+        row.loads[index] = load
         report = run_bench(options, row, f"{load:g}", ["--viewers-per-disk", str(load), *(["--duration", options.duration] if options.duration else [])])
         if report:
             row.lines.append(format_report(row, load, report))
             print(row.lines[-1], file=sys.stderr, flush=True)
-        if not report or not report["passed"]:
+        if not report or not report["passed"] and row.loads[index + 1:index + 2] != [None]:
             return
 
 
@@ -126,7 +145,7 @@ def main() -> None:
         for first in range(0, len(options.rows), options.parallel):
             run_batch(options, options.rows[first:first + options.parallel])
     print(f"Reports: {options.output_directory}")
-    print(COLUMNS.format("row", "offered", "playing", "refused", "stalled", "p99 s", "busy/most", "disk ms", "ops", "Mbit/s", "lag", "result"))
+    print(COLUMNS.format(*HEADER))
     print("\n".join(line for row in options.rows for line in row.lines))
 
 

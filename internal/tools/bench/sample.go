@@ -50,7 +50,7 @@ func (t *trial) sampleCluster(ctx context.Context) {
 			continue
 		}
 		total.Seconds, total.BackgroundRate, total.MaxQueueLength, total.Utilization = t.clock.Now().Seconds(), 0, 0, 0
-		total.Shedding = status.Shedding
+		total.Shedding, total.AdmissionUsage = status.Shedding, status.Playback.AdmissionUsage
 		intervalSeconds := total.Seconds - lastSeconds
 		if lastSeconds = total.Seconds; at <= 0 {
 			firstSeconds = total.Seconds

@@ -37,6 +37,7 @@ type Sample struct {
 	BackgroundRate float64 `json:"background_operations_per_second"`
 	Utilization    float64 `json:"mean_utilization"`
 	MaxQueueLength int     `json:"max_queue_length"`
+	AdmissionUsage float64 `json:"admission_usage"`
 
 	Shedding api.SheddingStatus `json:"shedding"`
 }

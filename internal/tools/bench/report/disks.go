@@ -70,6 +70,7 @@ func (r *Report) evaluateDisks() {
 	findings.DiskMSPerPlayed = divide(1000*findings.MeanUtilization*float64(r.DiskCount), playedRate)
 	findings.DiskBytesPerDelivered = divide(byteRate*run.EndSeconds, float64(r.sumTimeline(0, run.EndSeconds).Bytes))
 	findings.CountsPerPlayed, findings.HitRatios = map[string]float64{}, r.Cluster.computeHitRatios()
+	r.evaluateDiskTime()
 	for name, counterNames := range playedCounters {
 		for _, counterName := range counterNames {
 			if count, isExported := r.Cluster.GatewayCounters[counterName]; isExported {
@@ -88,6 +89,7 @@ func (r *Report) writeDisks(output io.Writer) {
 	findings := &r.Cluster.Findings
 	fmt.Fprintf(output, "Disks:      %.2f operations, %.1f ms and %.0f bytes per played segment; %.2f bytes read per delivered byte\n",
 		findings.OperationsPerPlayed, findings.DiskMSPerPlayed, findings.DiskBytesPerPlayed, findings.DiskBytesPerDelivered)
+	findings.writeDiskTime(output)
 	fmt.Fprint(output, "Calls:      per played segment:")
 	for _, name := range slices.Sorted(maps.Keys(findings.CountsPerPlayed)) {
 		fmt.Fprintf(output, " %s=%.3g", name, findings.CountsPerPlayed[name])

@@ -16,11 +16,15 @@ var tailLatencies = []time.Duration{100 * time.Millisecond, 250 * time.Milliseco
 // Findings are derived from the cluster's samples by Evaluate.
 type Findings struct {
 	// ReadsPerSegment is 8 without hedges, copies, coalescing and cache hits.
-	ReadsPerSegment     float64   `json:"fragment_reads_per_segment"`
-	OperationsPerPlayed float64   `json:"disk_operations_per_played_segment"`
-	DiskMSPerPlayed     float64   `json:"disk_ms_per_played_segment"`
-	DiskBytesPerPlayed  float64   `json:"disk_bytes_per_played_segment"`
-	HitRatios           HitRatios `json:"hit_ratios"`
+	ReadsPerSegment     float64  `json:"fragment_reads_per_segment"`
+	OperationsPerPlayed float64  `json:"disk_operations_per_played_segment"`
+	DiskMSPerPlayed     float64  `json:"disk_ms_per_played_segment"`
+	DiskBytesPerPlayed  float64  `json:"disk_bytes_per_played_segment"`
+	DiskTime            DiskTime `json:"disk_time"`
+	// The admission usage is 1 where starts begin to be refused.
+	MeanAdmissionUsage float64   `json:"mean_admission_usage"`
+	MaxAdmissionUsage  float64   `json:"max_admission_usage"`
+	HitRatios          HitRatios `json:"hit_ratios"`
 	// CountsPerPlayed has the counts of playedCounters, for each played segment.
 	CountsPerPlayed       map[string]float64 `json:"counts_per_played_segment,omitempty"`
 	DiskBytesPerDelivered float64            `json:"disk_bytes_per_delivered_byte"`

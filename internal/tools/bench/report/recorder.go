@@ -71,6 +71,13 @@ func (r *Recorder) RecordBytes(at time.Duration, byteCount int) {
 	r.getSecond(at).Bytes += int64(byteCount)
 }
 
+// RecordUnplayedBytes counts verified bytes that the viewer will discard.
+func (r *Recorder) RecordUnplayedBytes(at time.Duration, byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.getSecond(at).UnplayedBytes += int64(byteCount)
+}
+
 // RecordWrongSegment counts a segment with incorrect bytes.
 func (r *Recorder) RecordWrongSegment() {
 	r.mutex.Lock()

@@ -117,7 +117,8 @@ type Second struct {
 	Starts            int64   `json:"starts"`
 	Refusals          int64   `json:"refusals"`
 	Segments          int64   `json:"segments"`
-	Bytes             int64   `json:"bytes"` // verified segment bytes from the gateways
+	Bytes             int64   `json:"bytes"`          // verified segment bytes from the gateways
+	UnplayedBytes     int64   `json:"unplayed_bytes"` // those of Bytes that a seek or an exit discards
 	Errors            int64   `json:"errors"`
 	StallSeconds      float64 `json:"stall_seconds"`
 	LatencySeconds    float64 `json:"latency_seconds_sum"`
@@ -136,6 +137,7 @@ func (s *Second) merge(other Second) {
 	s.Refusals += other.Refusals
 	s.Segments += other.Segments
 	s.Bytes += other.Bytes
+	s.UnplayedBytes += other.UnplayedBytes
 	s.Errors += other.Errors
 	s.StallSeconds += other.StallSeconds
 	s.LatencySeconds += other.LatencySeconds

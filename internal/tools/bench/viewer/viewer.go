@@ -141,6 +141,14 @@ func (v *viewer) recordBitrate(start, spanEnd time.Duration) {
 	}
 }
 
+// getSegmentBytes returns the size of the latest segment, whose index is given, in all its tracks.
+func (v *viewer) getSegmentBytes(index int) int {
+	if v.session.Video.IsLadder() || v.session.Player.SeparateAudio {
+		return v.tracks[v.rung].rendition.GetSize(index) + v.tracks[len(v.tracks)-1].rendition.GetSize(index)
+	}
+	return v.tracks[0].rendition.GetSize(index)
+}
+
 // playSpan keeps the buffer full until the span has been watched. playStart is the time at which
 // the span would have begun without stalls; the result is its value after this span's stalls.
 func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart time.Duration, fetchedCount int) (time.Duration, bool) {
@@ -190,6 +198,9 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 		}
 		v.record.RecordSegment(now, now-requestTime, deficit)
 		v.recordBitrate(max(now, bufferEnd), playStart+span.Watch)
+		if bufferEnd >= spanEnd {
+			v.Recorder.RecordUnplayedBytes(now, v.getSegmentBytes(span.FirstSegment+fetchedCount))
+		}
 		fetchedCount++
 	}
 	playing := v.sleepUntil(ctx, playStart+span.Watch)
