@@ -195,8 +195,10 @@ func TestWriteWaitsLongerForANodeThatServesOtherWrites(t *testing.T) {
 
 func TestWriteRejectsAnInvalidHeader(t *testing.T) {
 	server := startSinkServer(t, &recordingSink{}, nil)
-	_, err := transport.OpenCopyWriter(t.Context(), server.Client(), server.Listener.Addr().String(), transport.CopyHeader{VideoID: "../a"})
-	require.ErrorContains(t, err, "invalid video ID")
+	for videoID, expected := range map[string]string{"a/../b": "invalid video ID", "../a": "invalid staging ID"} {
+		_, err := transport.OpenCopyWriter(t.Context(), server.Client(), server.Listener.Addr().String(), transport.CopyHeader{VideoID: videoID})
+		require.ErrorContains(t, err, expected)
+	}
 }
 
 // FuzzWriteFrames checks that a body is committed only if it ends with a complete commit frame.
