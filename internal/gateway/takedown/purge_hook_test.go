@@ -147,25 +147,28 @@ func TestPurgeTimerStartsAfterTheMarkersOfAFailedDelete(t *testing.T) {
 }
 
 func TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother(t *testing.T) {
-	runWithPurgeFixture(t, 2, func(f *purgeFixture) {
-		videoID := "pilot"
-		for shardIndex := range f.store.ShardCount() {
-			for f.store.GetShardIndex(videoID) != shardIndex {
-				videoID += "0"
+	for blockedIndex := range 2 {
+		runWithPurgeFixture(t, 2, func(f *purgeFixture) {
+			videoID := "pilot"
+			for shardIndex := range f.store.ShardCount() {
+				for f.store.GetShardIndex(videoID) != shardIndex {
+					videoID += "0"
+				}
+				f.commitVersion(videoID)
+				require.NoError(f, f.store.DeleteVideo(f.Context(), videoID))
 			}
-			f.commitVersion(videoID)
-			require.NoError(f, f.store.DeleteVideo(f.Context(), videoID))
-		}
-		// The first poll blocks in the clock, where the call timeout cannot end it.
-		var isBlocked atomic.Bool
-		f.store.SetClock(func() time.Time {
-			if !isBlocked.Swap(true) {
-				time.Sleep(time.Minute)
-			}
-			return time.Now()
+			// The call timeout cannot end this sleep.
+			f.etcd.BeforeCall.Store(new(func(shardIndex int) {
+				if shardIndex == blockedIndex {
+					time.Sleep(time.Minute)
+				}
+			}))
+			defer time.Sleep(time.Minute) // Abandoned calls must end before the bubble does.
+			events := f.runHook(maxEventDelay)
+			require.Len(f, events, 1)
+			require.NotEqual(f, blockedIndex, f.store.GetShardIndex(events[0].VideoID))
 		})
-		require.Len(f, f.runHook(maxEventDelay), 1)
-	})
+	}
 }
 
 type handlerTransport struct{ http.Handler }

@@ -44,6 +44,8 @@ type History [][]*pb.TxnRequest
 type Store struct {
 	// LosesNextResponse applies the next write that it accepts, and then fails it.
 	LosesNextResponse atomic.Pointer[func(context.Context) bool]
+	// BeforeCall runs at the start of each call, and may block it.
+	BeforeCall atomic.Pointer[func(shardIndex int)]
 
 	t      testing.TB
 	mutex  sync.Mutex // guards shards, and makes each transaction atomic
@@ -134,9 +136,12 @@ func (s *shard) applyTransaction(request *pb.TxnRequest) (*pb.TxnResponse, error
 }
 
 func (s *Store) serveTransaction(ctx context.Context, connection *grpc.ClientConn, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	shardIndex, _ := strconv.Atoi(path.Base(connection.Target())) // Connect has formatted it.
+	if beforeCall := s.BeforeCall.Load(); beforeCall != nil {
+		(*beforeCall)(shardIndex)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shardIndex, _ := strconv.Atoi(path.Base(connection.Target())) // Connect has formatted it.
 	if ctx.Err() != nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	} else if shardIndex >= len(s.shards) {
