@@ -12,7 +12,8 @@ mkdir -p "$output_directory"
 export CGO_ENABLED=0 GOOS=linux
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
 export SOURCE_DATE_EPOCH
-documents=(README.md KNOWN_ISSUES.md CHANGELOG.md LICENSE api/openapi.yaml docs journal scenarios deploy/systemd deploy/nginx deploy/monitoring)
+documents=(README.md KNOWN_ISSUES.md CHANGELOG.md LICENSE api/openapi.yaml docs journal scenarios deploy/systemd deploy/nginx deploy/monitoring
+  test/README.md internal/README.md internal/format/FORMAT.md internal/fragment/FORMAT.md internal/metadata/FORMAT.md internal/storage/FORMAT.md)
 
 print_third_party_licenses() {
   printf '== hls.js\n\n%s\n\n' "$(cat internal/gateway/console/node_modules/hls.js/LICENSE)"

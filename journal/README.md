@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options, their numbers and what failed. An entry describes the code of its time, and the [manual](../docs/README.md) describes the present.
+Each entry records one design decision: the problem, the options, their numbers and what failed. An entry describes the code of its time, and the [manual](../README.md#manual) describes the present.
 Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [mechanism-gains](mechanism-gains.md) and [fault-checking](fault-checking.md).
 [bugs](bugs) has one entry for each bug, and [final-rebuilds](final-rebuilds.md) the rule that ended those of repeated rebuilds. [correctness-costs](correctness-costs.md) has what the fixes cost.
 
@@ -44,6 +44,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [mechanism-gains](mechanism-gains.md): What each mechanism gains by itself.
 - [shedding](shedding.md): Holding the reserve in bitrate.
 - [warm-standby](warm-standby.md): A standby that repeats the leader's planning.
+- [outage-admission](outage-admission.md): The admission limit, a restart of everything, and an audience that leaves.
+- [control-plane](control-plane.md): Planning from a sample of the unpopular videos.
 
 ## Durability and repair
 
@@ -141,6 +143,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [direct-delivery](direct-delivery.md): Redirecting viewers to a replica's node, and why the tier stays.
 - [tls-records](tls-records.md): The roofline of crypto/tls, and a faster record layer that was removed.
 - [readiness](readiness.md): When a gateway is unready.
+- [gateway-isolation](gateway-isolation.md): Whether one gateway can harm the others' viewers.
 
 ## Testing and measuring
 
@@ -162,6 +165,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [scale](scale.md): Running 1,800 servers.
 - [feature-timings](feature-timings.md): Every feature through every interface, and slow downloads and edits of titles.
 - [component-timings](component-timings.md): Timings of procedures, clients and components.
-- [figures-v0.4.0](figures-v0.4.0.md): The measurements of v0.4.0. *Superseded by the [current figures](../docs/benchmarks.md).*
+- [figures-v0.7.0](figures-v0.7.0.md): The measurements of v0.5.0 to v0.7.0. *Superseded by the [current figures](../docs/benchmarks.md).*
+- [figures-v0.4.0](figures-v0.4.0.md): The measurements of v0.4.0. *Superseded likewise.*
 - [baseline](baseline.md): The measurements of v0.1.0. *Superseded likewise.*
 - [package-splits](package-splits.md): Splitting the catalog, the gateway and the commands.

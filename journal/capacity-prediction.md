@@ -67,3 +67,18 @@ and `library-flash` at 201 against 202.
 
 **What failed.** The nodes' caches admit by frequency, so they hit more often than the LRU of `cachemodel`: on `hard-disk-cached` they saved about a fifth of the disk time, against a predicted tenth. Counting each cache three times
 corrected that row, but put `hard-disk-flash` 36% too high. A buyer is better served by the underestimate.
+
+## Predictions for the full library, before assigned memory
+
+| Each server has4 GB of cache memory, and | Predicted viewers | Load at the peak | Gateways | Rebuild of one server at the peak |
+| --- | --- | --- | --- | --- |
+| One hard disk | 208,000 | 168% | 132 | 71 minutes |
+| One hard disk and 100 GB of flash | 295,000 | 119% | 132 | 71 minutes |
+| One hard disk and 650 GB of flash | 373,000 | 94% | 132 | 57 minutes |
+| Two hard disks | 407,000 | 86% | 132 | 23 minutes |
+| One hard disk, behind a CDN that serves 90% | 1,339,000 | 26% | 15 | 18 minutes |
+| One hard disk and 100 GB of flash, for 40 million single files | 354,000 | 99% | 132 | 68 minutes |
+
+Keep the load under 90%. The prediction assumes the default admission reserve, a week of view counts and no faults. It is within about 10% of the capacities measured on
+[24 and 48 emulated disks](capacity-prediction.md#hard-disks); the benchmarks have the larger runs.
+The peak of 219 GB/s needs the same gateways behind any balancer, and 438 GB/s of network in all.

@@ -68,3 +68,18 @@ loss of history the higher ID now replaces the registration.
 - Records seemed to be all that mattered. A restore also revived the playback paths of deleted videos and republished hidden files. A deletion marker's commit
   order now restores the ID's deletion time, and changes of public files have markers too.
 - Expiry looked unrelated. A retained version in the backup may have become current by a rollback, so expiry waits for the rebuild.
+
+## The rules after v0.7.0
+
+| Markers of | Are stored on | And repaired |
+| --- | --- | --- |
+| A version's record | Its 12 homes | With each move or repair of a fragment, on 5 homes before the former one's file is deleted |
+| Overwrites, rollbacks, deletes, undeletes, purges, availability, public files and purge-hook events | Also the ID's 12 **witnesses**, which consistent hashing selects | From the catalog, when a node restarts or joins, and before a drain ends on all witnesses, or on further nodes for those that cannot store them |
+| The idempotency keys of the last 7 days | The nodes of their write's marker | By a rebuild, and before a drain ends |
+| The list of active and retired storage nodes, or **roster** | Every storage node | When the list changes or the node restarts |
+
+A write is acknowledged when 8 nodes have synced its marker to disk, or 5 after one second. Further nodes replace those that do not answer, and a new node counts only once 5 earlier ones have it in their roster, because a rebuild could miss its writes otherwise. Health names the nodes that wait for that. With fewer than 5 nodes the request gets 503, and the write stays pending.
+A write during which a rebuild began gets 503 too, and must be repeated. The files of a removed or expired version are deleted, and their nodes reported `drained`, only once 5 nodes have the removal's marker.
+
+Each write has a number above that of the video's previous write, whatever the clocks say. A rebuild keeps the highest that it finds in the catalog or in any marker.
+The first completed rebuild decides whether a write that got 503 has taken effect: it copies the scarce markers to 5 writable nodes, and makes later rebuilds ignore the logs that it has not read. Markers that a node stored under v0.6.0 or earlier count until it is retired.

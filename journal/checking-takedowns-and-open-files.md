@@ -80,7 +80,7 @@ After each shortage of CPU time, nearly all starts were refused for about 5 minu
 
 ## The soak
 
-The [result](../docs/guarantees.md#results) is invalid for its latencies, but 2.8 million segments were correct. These are means for each process.
+The [result](fault-checking.md#results-up-to-v070-and-shortly-after-it) is invalid for its latencies, but 2.8 million segments were correct. These are means for each process.
 
 | Minute | Gateway | Storage node | Controller | Metadata member |
 | --- | --- | --- | --- | --- |

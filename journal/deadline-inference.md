@@ -58,3 +58,12 @@ stall, but players give up after 10 s and ask again: 1,668 timeouts in one run, 
 - The limit on urgent requests became one token bucket for all of a stream's requests. Clients that share a URL and report
   long buffers had escaped the old limit.
 - A start is timed only by a request for position 0. Behind a CDN, the first request had been a miss 16 s later.
+
+## The rules after v0.7.0
+
+Disks serve the most urgent read first. A segment is due when its viewer's buffer runs out, and at most 26 s ahead. A start or a seek is due in 0.5 s.
+A player can report its buffer. Otherwise the gateway infers it from the positions and times of the stream's requests.
+
+A player may fill a buffer of 10 minutes at any rate, from an allowance of 30 minutes over all tracks that refills at 8 s per second. Beyond that, one stream may request 8 s of media per second, after a burst of 4 minutes. Further
+requests run last and 16 at a time, so clients that share a stream's URL delay only each other. One that has waited for 5 s gets 503.
+The same applies to a package's other files beyond 2 requests a second, after a burst of 60.

@@ -129,3 +129,25 @@ Runs before the last fix, all without a wrong byte or a lost write:
 | As the first, for 10 minutes with seed 58102 | 605 | 150,113 | That, with the read confirmation | Passed |
 | Saturated, seed 7 | 207 | 307,596 | `09e0428` | Passed |
 | Saturated, seed 31, 4 cores | 243 | 157,064 | `09e0428` | **7 files remained** |
+
+## Results up to v0.7.0 and shortly after it
+
+No run below has lost an acknowledged write or served a wrong byte. The local runs shared one 32-core machine. [The journal](checking-takedowns-and-open-files.md) has the earlier runs, including the failed ones.
+
+| Run | Commit | Faults | Requests | Result |
+| --- | --- | --- | --- | --- |
+| `AllFeatures -duration 15m -seed 9302`, on 9 cores | `5dd019f` | 896 | 245,972 | Passed, with the known issue `rebuilt_record_names_absent_copy`. |
+| The same beside the whole test suite, on one disk | `49cfb92` | 860 | 280,803 | **Failed**: [four requests got 503](bugs/unreliable_process_tests.md). |
+| The same on 4 cores | `1e4ece2` | 794 | 201,221 | **Failed**: two repairs took [over 3 minutes](bugs/unreliable_tests.md). |
+| `Local -long -seed 8109 -clients 40 -client-pause 300ms` | `28faa57` | 1,623 | 299,073 | Passed |
+| `Upgrade` from v0.7.0: rolling; after a crash | `e15a2a8` | 26; 1 | 25,199; 11,370 | Passed |
+| `OldData` from `eae1dd3`, v0.4.0, v0.5.0 and v0.6.0 | `5dd019f` | | | Passed |
+| `AllFeatures`, 30 s of faults | `e15a2a8` | 44 | 17,450 | Passed |
+| `External -duration 540s` on 11 VMs, with power losses, partitions and clocks 25 h ahead | `94faa83` | 6 | 213,286 | Passed. No later commit was tested on VMs. |
+
+| Other check | Commit | Result |
+| --- | --- | --- |
+| Model test, seeds 2000 to 2899 and 3000 to 3099 | `1c4ae29` | No wrong answer or lost file. **Two failed**: [a refused publish, and a fault of the model](pending-writes.md#model-runs). |
+| [22 minutes at the admission limit](checking-takedowns-and-open-files.md#at-the-admission-limit), 15 of them with a paused server | `78c9312` | P4 held: of about 2,080 concurrent viewers, one stalled, for 0.6 s. **The trial failed** its audit, because the sample's replicas stood for 5.8% of the library instead of 5%. |
+| The same | `28faa57` | Invalid, with a scheduling lag of 52 ms. The stall ratio was 0.01%, and the audit failed again. |
+| `vodstore bench scenarios/hard-disk-ladder.yaml --viewers-per-disk 100 --duration 30m`, without a reserve | `5dd019f` | Passed: none of 48,830 starts was refused, and no viewer stalled. |

@@ -117,3 +117,21 @@ The node now also notices an emptied directory within a second, retries every mi
 Nodes with slow disks keep the most played ranges on flash, and in the memory that windows leave free. Each node counts reads by
 position in the file, and admits a range only if it is read more often than the one that it replaces. Parity fragments count a
 sixteenth, so 8 of a range's 12 fragments are cached without coordination, and gateways read those.
+
+## The rules after v0.7.0
+
+The controller sends each server a list of the ranges of its replicas that save the most disk time for each byte. A video needs 12 views for that.
+Memory and flash each keep as much of the list as fits, and read it in idle disk time. What is left remains the server's own cache, which follows sudden demand.
+In memory it displaces a further 5% of the assignment each minute, for ranges with 4 times the requests of the least valuable assigned ones.
+
+| | Memory | Flash |
+| --- | --- | --- |
+| Size | `--storage-cache-bytes`, by default three quarters of the machine's memory | `--flash-bytes`, by default 90% of the free space |
+| Assigned | 95% of what windows leave | 98% |
+| Limit | Windows evict the least valuable ranges at once. Those return a minute or two after the memory is free again. | A directory accepts its capacity in writes each day. The rest counts as `replicas.flash_deferred_bytes`. |
+| After a restart | It is filled again, the best ranges first. Meanwhile flash, the disks and the alternates serve them. | It keeps its content. After it is resized, emptied or replaced, it is filled again at once. |
+
+Admission counts on the hits of memory for up to 30% of the reads, and beyond that only for videos with many viewers. If `replicas.memory_bytes` serves more,
+let it recover between the nodes of a rolling restart.
+
+The ranges' offsets follow from each rendition's mean bitrate, so with a variable bitrate a few segments at their ends may come from disk.

@@ -50,3 +50,16 @@ Wrong guess in a test: that a fixed fill shows whether replicas caused a refusal
 
 - Replicas are still copied only in idle time, so a cluster that is always busy fills its space slowly.
 - A node evicts a replica even if more than 4 of its homes are down.
+
+## The rules after v0.7.0
+
+Replicas use the space that the fragments leave, and give it back to uploads, repairs and drains. The API, the console and the metrics therefore
+count it as free, while `df` counts it as used. Alert on `vodstore_storage_disk_free_bytes`, and keep spools and metadata on other file systems.
+
+| Unused space, as a share of the stored bytes | What happens |
+| --- | --- |
+| Over 3% on a disk | It can get replicas. As uploads shrink the budget, the controller removes those with the lowest scores. |
+| Under 2% on a disk | The server evicts replicas by itself: the innermost first, and those that are being read last. |
+| None | A write evicts replicas first, and waits for one transaction of the catalog. |
+
+An eviction removes the replica from its record before it deletes the file, so it needs metadata but no controller. `vodstore_storage_evicted_replicas_total` counts them.

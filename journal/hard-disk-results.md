@@ -1,6 +1,6 @@
 # What the hard-disk runs found
 
-[hard-disk-workload](hard-disk-workload.md) has the workload and the baseline, and [the figures](../docs/benchmarks.md) the final results.
+[hard-disk-workload](hard-disk-workload.md) has the workload and the baseline, and [the figures](figures-v0.7.0.md) the final results.
 Numbers are playing viewers for each disk, from single runs with seed 1 or 2.
 
 ## Emulated disks

@@ -1,6 +1,6 @@
 # The trials behind the library's figures
 
-**Problem.** Read replicas were tuned on seed 1, mostly without admission. The [published figures](../docs/benchmarks.md) needed the final code, the default policy and fresh seeds.
+**Problem.** Read replicas were tuned on seed 1, mostly without admission. The [published figures](figures-v0.7.0.md) needed the final code, the default policy and fresh seeds.
 They come from the [second series](#second-series-files-stay-open), except where only the first ran a scenario.
 
 ## First series: every open is charged

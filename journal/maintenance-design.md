@@ -146,3 +146,38 @@ current version.
 
 When most storage nodes do not answer, the leader assumes that it is cut off. It sends no plans, repairs only endangered
 videos, and resigns if a standby reaches those nodes. For 10 s after this begins or ends, it repairs nothing for down nodes.
+
+## The rules after v0.7.0
+
+Each election raises an **epoch** that all roles compare, so a deposed controller changes nothing. A leader that learns of a newer epoch from
+a storage node or a gateway ends its term, unless the catalog confirms it within 2.5 s. Every call to a storage node names the node's ID, so another node at that address refuses it.
+
+Repairs, drains, rebalancing and extra copies all take these steps. An interrupted one is aborted.
+
+1. The controller registers an intent with the target node and a new copy ID.
+2. The target reads the fragment from another copy or decodes it, verifies every block, and fsyncs.
+3. One transaction, conditional on the intent, references the new copy and retires the old one.
+4. After `--move-grace`, and once 5 homes have the new record's marker, the old file is deleted by its copy ID.
+
+A deleted or replaced version's space is free about 6 s after its retention. An unavailable node catches up at its next audit.
+
+Gateways and controllers write and compare these deadlines, and those of signed paths, in the **cluster's time**, the median of several machines' clocks.
+Health and `vodstore status` name each node whose clock differs from it by 3 s or more.
+
+Repair needs no operator. The controller finds a crashed node **down** in about 2 s, and a paused one in 5 s. An **audit** compares a node's files with the catalog, after
+the node returns, after an election, and periodically. Each disk's **scrub** verifies all its checksums continuously, with 1% of the disk's time, or more if a pass would take over 30 days.
+It slows down while playback uses over 80% of the disk. `vodstore verify` checks videos on demand. Both read the disk itself, not the page cache.
+
+| Cause | Repair starts |
+| --- | --- |
+| A node is down or a disk is hung | After `--repair-delay`, which an election restarts for a node |
+| A disk has failed, or was emptied or replaced | Within seconds |
+| An audit, the scrub, a read or `verify` finds damage | Once the copy's node confirms it |
+
+A video with 9 fragments or fewer is **endangered** and does not wait for the delay, unless it lacks only 3 and these are in one zone. Videos with the fewest fragments go first,
+then drains, then rebalancing. These use 60 to 75% of the disk time that playback leaves, and 3% of a saturated disk.
+
+When most storage nodes do not answer, the controller assumes that it is cut off. It then repairs only endangered videos.
+It resigns if it misses at least a quarter of the nodes and a standby under half as many.
+
+Zone corrections, and the removal of files that their version's record or tombstone shows to be surplus, need a scan of the whole catalog. Such scans take at most 2% of the time, so at 40 million videos they can wait for about 100 minutes.

@@ -79,3 +79,42 @@ With feedback the prices gain nothing. Placement, moves and extra copies each co
 reserve for a pause is reached earlier. Seed 2 of `full` includes a trial with a bad placement from a fault in the set-up, since
 fixed. Six repeats of its load 0.91 on an overloaded VM delivered 0.90 to 0.93, five of them with 3 to 9 refusals, and a single
 trial of seed 3 refused 4 of 239 starts at 0.89. So on this fleet, whose fastest server is 6% of it, the capacity is about 0.89 to 0.92.
+
+## The rules after v0.7.0
+
+Each disk fits a model to its operations: a fixed time, an exponential part, occasional hiccups, and the transfer of the bytes. A server's
+**channels** are its concurrent operations. In this section, load is in mean operations per second.
+
+Video `i` has `r_i` reads per second, and reads from server `j` with probability `pi_ij`, where `sum_j pi_ij = 8`. With `M`
+the moment generating function of an operation's time, on `c` channels:
+
+```
+load_j  = sum_i r_i * pi_ij
+C(t)    = t / (M(t/c) - 1)                 effective capacity
+theta_j : C_j(theta_j) = load_j            decay rate of the server's queue
+S_i(x)  = sum_j pi_ij * min(1, M_j(theta_j) * exp(-theta_j * x))       >= P(segment latency > x)
+```
+
+This is Kingman's bound for each queue, with a union bound over the 8 reads. For `L` segments, a start is late with a
+probability of at most `S(2)`, a playback stalls with at most `L * S(4)`, and its mean stall is at most `L` times the integral
+of `S` from 4 s. The bounds are theorems only for Poisson arrivals, one FIFO channel and fixed probabilities. The method follows
+Al-Abbasi and Aggarwal ([arXiv:1703.08348](https://arxiv.org/abs/1703.08348)). `vodstore info ID` shows a video's bounds.
+
+At the optimum, all servers that a video can trade between have the same marginal cost. A **price** is its logarithm:
+
+```
+price_j  = -asinh(theta_j / scale_j)   below capacity,     10 * ln(load_j / C_j(0))   above it
+scale_j  ~ (theta_j + load_j / |C_j'(theta_j)|) ^ ((1 - tail weight) / 2)
+pi_if    = min(1, z_i * sum of exp(-price / 0.1) over fragment f's copies),    z_i such that the sum is 8
+```
+
+The controller's `--tail-weight` (0.5) minimizes the mean bound at 0, and the tail bound at 1.
+
+| Decision | Rule |
+| --- | --- |
+| Upload | Servers are drawn by speed, load and free space. |
+| Move | A video that is confined to busy servers for 30 s moves its least read fragment to an idle one, if that repays its disk time in 20 minutes. |
+| Extra copies | A video gets them when it needs a quarter of its 12 disks: now, by its growth, or by an announcement. It is cut into chunks whose copies go to different servers, up to 240 s ahead of the viewers. |
+| Budget | Copies use 2 to 10% of the disk time, except for those that a crowd is about to need. Extra copies take at most `--extra-copy-fraction` (0.05) of the stored bytes, and are removed 30 s after their last need. |
+
+With only a few videos, that fraction cannot cover a crowd. Raise it, or use the gateway cache.

@@ -4,7 +4,7 @@
 minute on. On a fleet at 44% load it refused 3,000 starts of a cached crowd. It saw neither rate-limited disks nor saturated gateways.
 A closed loop on deadline slack had been prototyped, and broke P4 in 12 of 200 simulated cases: buffers delay that signal by minutes. So the
 [forecast](admission.md) stayed. Figures are from single runs on emulated disks, and (sim) marks the simulator.
-[docs/benchmarks.md](../docs/benchmarks.md#admission) has the final ones.
+[docs/benchmarks.md](figures-v0.7.0.md#admission) has the final ones.
 
 ## Too many viewers on hard disks
 
@@ -95,3 +95,63 @@ Players now fetch 1.34 instead of 1.19 segments for each played one. `hard-disk.
 A title with objects of 32 kB downloaded at 64 objects a second from idle disks. Small reads never showed the transfer rate, so windows stayed at 16 blocks.
 Assuming five times the best rate seen lets them grow until they do: a second download went from 193 to 819. The first one stayed at 64, because it had decided against
 windows before any read showed that the disks were slow. It now decides for each object, and reaches 596.
+
+## The rules after v0.7.0
+
+### One admission
+
+The figures are rounded from a simulation of `scenarios/overload-hard-disk.yaml`. In the last minute, 2,000 viewers have begun films on 13 hard disks.
+The disks are 30% busy, and another viewer arrives. Load is disk time per second, so a load of 1 keeps one disk busy.
+
+1. **Measure the present load: 2.5.** Gateways count each read's operations and bytes while its segments *play*, so filling a buffer is no load.
+   The controller scales these counts to the disks' measured busy time, which adds hedges, manifests and the error of the disk model.
+2. **Forecast the steady state: 8.** The viewers are all near the beginnings of their films, so three quarters of their requests share a read. Seeks will spread them out.
+   Each then needs a read-ahead window of its own. The windows take the memory that is now cache, and shrink when none is left.
+3. **Find the limit: 9.6.** One server may pause, which leaves 12 disks. They may be 97% busy for good. Another 3% is allowed, because the viewers'
+   buffers would cover that excess until enough films end. Of that load of 12, the reserve takes 20%.
+4. **Publish the headroom: 9.6 − 8 = 1.6.** One viewer costs 8 / 2,000 = 0.004. Each server has a headroom too, and so has each popular video.
+5. **Decide.** The gateway checks the cost against its share of the cluster's headroom, against that of the video's 12 servers, and against its own limit. All fit, so the stream starts.
+
+Each new viewer shortens all windows, so the headroom is gone while the disks are still half idle. A start then waits up to 1 s
+for the next plan, and gets 503 with `Retry-After`. The disks then become busier as the viewers disperse, and nobody stalls.
+
+### What the forecast covers
+
+| Factor | Rule |
+| --- | --- |
+| A pause | Servers are taken as paused, the fastest first, as long as no active video has two of its 12 servers paused or down. Their caches are lost, and reads of their read replicas take 1.8 times the disk time. |
+| Viewers who finish | A load above the limit may drain 40% of the viewers' buffers before enough of them leave or reach their videos' ends. Early exits count at their present rate for another 30 s, and what they leave unplayed needs no further read. This allows no excess for long films that have just begun, about 35% for mixed videos, and at most 40%. |
+| Hit ratios | Viewers spread evenly over each video, and the caches keep what LRU would. |
+| A crowd | It counts as spread over its video even while nobody seeks, because it may begin to. A crowd beyond the disks' capacity is therefore admitted only if the caches can hold its whole video. Otherwise starts are refused beside idle disks. |
+| Paused viewers | A viewer has left if a connection that carried only its stream closes before its next request is due. Otherwise, as behind a proxy, it may have paused. If such streams fall silent at over twice the usual rate, they keep the capacity that they used for 5 minutes. Up to three quarters of the reserve count toward it, as far as their buffers would outlast the reading of their windows. |
+| A CDN | A video whose starts cause no requests is admitted even without headroom. |
+
+### What overrides the forecast
+
+| Signal | Effect |
+| --- | --- |
+| Disk queues | The limit falls as the queued work nears 2.5 s, and each start is charged for its first reads. Above 6 s on most of a video's servers, a gateway refuses without waiting for a plan. |
+| A rate limit, as on cloud volumes | A disk that is slow under a backlog and fast after idle time counts at its backlog's throughput, for 10 minutes after each backlog. |
+| A gateway near its limit on open files | It refuses starts while over 80% of the limit is in use. |
+| A saturated gateway | If work or network events wait for its processors or memory for several seconds, the gateway admits up to 92% of its throughput. That limit then doubles within 2 minutes. |
+| Late segments | A gateway refuses while 1% of its requests are late. |
+| Stuck disks | A server on whose disks no operation has ended for 2 s, although reads wait, counts as paused. |
+| A server that only the controller misses | It stays in the plan with the load that the gateways see, unless one of them suspects it. |
+| No controller | For 30 s, gateways replace the viewers who leave and spend the last plan's headroom. They also admit by the servers' own reports. |
+
+### After an outage
+
+When all viewers return at once, each needs a new window, and the last one stalls until the disks have read them all. Once more of a gateway's viewers are stalled than playing,
+it therefore refuses starts, limits new windows to 9 segments, and raises that limit by one every 12 s after the stalls.
+
+### The reserve
+
+The controller's `--admission-reserve` (0.2) is the part of the limit that admission leaves free. A reserve `r` covers a lasting rise of every viewer's cost by the factor
+`1 / (1 - r)`, so **the default covers 1.25**. In the trials that sufficed for five times the seeks, for six times the rendition switches, and for a pause
+that moves to another server every 3 to 15 s, each by itself. It costs 17% of the viewers of the library benchmark. Uploads, downloads and repair can use the reserve.
+
+The reserve falls to as little as a quarter as far as players are proven to shed bitrate. It rises up to 0.26 in a small fleet with long windows of fragments,
+which a moving pause makes other disks read again.
+
+No useful reserve covers every behavior. A viewer whom a CDN serves costs no disk time, so without the CDN its cost rises by an unbounded factor. A viewer who seeks
+after each segment needs disk operations for each one, instead of for every 16th.

@@ -124,7 +124,7 @@ cost = -ln(node's rate) + backlog / 20 ms                         without one
 ```
 
 The weights become probabilities that sum to 8, and 8 distinct fragments are drawn with exactly those probabilities.
-docs/scheduling.md explains the prices. Without windows, the backlog comes from the queue length in the node's
+[optimizer](optimizer.md) explains the prices. Without windows, the backlog comes from the queue length in the node's
 last response, and idle nodes serve the 8 data fragments, which need no decoding. Copies, repairs and downloads read from the
 nodes with the most spare capacity.
 
@@ -152,3 +152,16 @@ A late read sends its node a heartbeat. Heartbeats bypass the disk queue, so the
 | A node does not have the copy | The copy is replaced, and the gateway reloads the record. |
 | Fewer than 8 fragments are on healthy nodes | Every holder is tried, and the record is reloaded each second. |
 | Fewer than 8 fragments remain possible | The read fails with an error that names each node and its cause. |
+
+## The rules after v0.7.0
+
+A gateway prefers the holders that need no disk operation, and then those with a low price and
+a short queue. Disks that are too fast for windows are not asked for reports, because every response carries their queue length anyway.
+
+When a read is late, the gateway sends:
+
+- A **hedge**, which is a request for one more fragment, or for a second replica. Once 8 fragments have arrived, the other requests are cancelled. With windows, hedges are limited to 12% of the disk operations.
+- A heartbeat to the late node, which bypasses the disk queue. A busy node answers that, and a paused one does not. After 100 ms and 4 round trips without an answer, reads avoid the node.
+
+A node with a hung disk answers heartbeats. A request that has waited for 2 s is therefore replaced outside the hedges' limit, if another holder has under 0.5 s of queued work,
+if the node reports that the disk has completed nothing for 2 s, and in any case once the read has missed its deadline by 4 s.

@@ -48,3 +48,26 @@ A fixed rate was built first; with it the expansion above would have taken 7 min
 A copy counts as a replacement while 97 to 100% of the byte budget is in use. Uploads are not charged, because they enlarge that budget. Loaded view counts
 grant the cost of replacing every replica once. Lost replicas of popular videos and tasks that free bytes are charged but do not wait, and a new leader starts
 with a full bucket. A day with those can therefore exceed 1%.
+
+## The rules after v0.7.0
+
+New uploads and videos whose count has doubled are queued within seconds. All others are assessed by a pass over the catalog: every 5 s for a few
+thousand videos, and at most 30 minutes after the previous one. After a change of the fleet, the next pass begins within 5 minutes.
+At 40 million videos a pass takes one core for about 30 minutes. Its tasks start as soon as it has ranked one shard, also under a new leader.
+
+The videos with the most views go first. While the space is being filled, a video's first view moves it ahead of those without any, so a new cluster needs no loaded counts.
+
+Replicas are copied in idle disk time. However busy the disks are, one video with views is copied for every 8 disks until the space is filled.
+Otherwise, at 85% utilization or while repairs wait, only one copy runs for every 128 disks, and none moves.
+
+| Event | Replicas |
+| --- | --- |
+| A server has under 80% of its share of their reads, or of the cached bytes, as a new one has | Move to it, those with the most reads for each byte first |
+| A server has over 125% of its share, as one has that stays slow for 10 minutes or more | Move away from it |
+| A replica is corrupt, or its server is lost or drained | Are removed and made again |
+| A version is replaced or deleted | Are removed |
+
+Once the space is filled, replacements and moves together get at most 1% of a day's disk time. The rest waits, and counts in `replicas.progress.pending`.
+Uploads, moves to new servers, lost replicas of popular videos, a smaller `--extra-copy-fraction` and newly loaded view counts do not wait, nor do the corrections that follow a first fill.
+
+The controller holds up to 34 million counts in 256 MiB, and saves them in the catalog. A failover loses the last 10 s of starts, or 1% of a count.

@@ -81,3 +81,22 @@ an upgrade, because `a4af35a` cannot read replicas. One kind would therefore nee
 ## Not done
 
 A video's own curve of positions is not learned, only that of its length class.
+
+## The rules after v0.7.0
+
+Each rendition is divided at 8, 16, 32, 96, 256 and 616 s, and then every 12 minutes or more. Each such range has a score:
+
+    views of the video × requests for the range in one view × disk time saved for each byte
+
+The ranges with the highest scores fill the budget, if they save the disk time of their copying within a year. Every video counts as having 1.5 views more than it had, and a new one also gets a typical video's
+share of the week that it missed. So without any history, the audio and the beginnings of the videos come first.
+With history, the commonly chosen renditions of popular videos do.
+
+| Rule | Detail |
+| --- | --- |
+| Files | A video's small ranges share one file. A rendition with more has one for its first 10 minutes, and one for each later range. |
+| Alternates | A second replica, on another server, scores 3% of its range's disk time. About 60% of the reads then have a choice of two disks, which levels the load. Alternates are never cached. |
+| Hot ranges | A range gets another replica for each quarter of a disk's load that it has, up to 8. |
+| Placement | The expected load of each server's replicas is proportional to its measured speed, within each class of popularity. Cached ranges are spread by the caches' sizes. |
+| Stability | A replica is displaced only by one with 1.5 times its score, and only once the space is needed. |
+| Crowds | The extra copies for a premiere take precedence. |

@@ -95,3 +95,17 @@ player is about to leave. A whole one saves an operation for each start, or abou
 - **Replicas on flash only**, which would free a fifth of the disk budget (about 3% of capacity, calculated). A lost flash device
   would then lose replicas, and not only speed.
 - **The manifest in the first replica** saves a cold start's header read, about 1.5% (calculated). It adds a second place for manifests.
+
+## The rules after v0.7.0
+
+Before each window, the gateway asks each replica's server whether the segment is in memory or on flash, and how long its disk's queue is.
+
+| Situation | The window is read from |
+| --- | --- |
+| The usual case | The replica that is cached or has the shortest queue: one request, and at most one disk operation |
+| The fragments are cached and the replica is not | The fragments |
+| The replica's disk has a much longer queue than the 8 best homes: about 2 s longer for video, and more for audio | The fragments |
+| The replica's disk would miss the deadline, or its server is paused or down | The fragments |
+| The replica's answer is late | Another replica, or else the fragments, if that arrives first |
+
+Every segment is verified against the manifest. A corrupt or missing replica costs one read of the fragments, which takes about 1.8 times the disk time.

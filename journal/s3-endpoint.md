@@ -59,3 +59,17 @@ A tester deleted all objects while the first commit ran. The deletes found no vi
 At first a pack took whatever had queued, so the clients alternated in two groups: 373,000 operations. Waiting for the last pack's clients, for no longer than that pack took, gave 138,000 (one run each, on loaded cores).
 
 Beside 385 viewers at 90% of the capacity (`outage-site.yaml` with one gateway), 10 writers staged 6 to 7 objects a second. On two seeds no viewer stalled and no start was refused, as without them.
+
+## Conformance
+
+`ceph/s3-tests` (5b39871) has 760 tests in `test_s3.py`. 168 use only these calls, with one account and without ACLs, tags, versions or encryption, and are not marked as failing on AWS. 150 of them pass:
+
+| Failures | Reason |
+| --- | --- |
+| 4 | Checksums are not returned. |
+| 3 | Conditional writes are not implemented. |
+| 3 | `encoding-type=url` encodes a space as `+`, and also encodes the prefix in a version 1 listing. |
+| 3 | A presigned PUT with a negative lifetime gets 400, a key with control characters 404, and a copy beyond the source's end `InvalidArgument`. |
+| 2 | An empty continuation token and `x-amz-delete-marker: false` are omitted. |
+| 2 | Headers are stored as sent: non-ASCII metadata, and `aws-chunked` on a body that is not chunked. |
+| 1 | A signed PUT needs `Content-Length`. |

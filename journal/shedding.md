@@ -1,7 +1,7 @@
 # The reserve in bitrate
 
 **Problem.** Admission left 20% of its limit free, and viewers still stalled once their cost rose by well over 25%. Adaptive players can give up
-most of the transfer time instead. [docs/shedding.md](../docs/shedding.md) describes the result.
+most of the transfer time instead. [The design page](../docs/design.md#shedding) describes the result.
 
 Figures are simulated unless they say otherwise: `overload-adaptive.yaml` on disks of a third of the speed, one seed each. The runs are chaotic, so differences under a factor of 2 in stalls are noise.
 
@@ -71,3 +71,45 @@ With ten times the seeks, adaptive players stall for 6% instead of 22%. The rest
 | --- | --- | --- |
 | Five times the seeks | 422-427; 4.5-5.3% | 435-460; 0.02-0.33%; 26-33% |
 | Six times the switches | 422-427; 0.001% | 435-460; 0; 20-24% |
+
+## The rules after v0.7.0
+
+### Under overload
+
+Step 1 begins when the disks' mean queue exceeds 1.5 s. Above 2.25 s the controller lowers a limit on the bitrate, and it raises that again as the disks become idle.
+
+| Step | Streams | Signal |
+| --- | --- | --- |
+| 1. Defer | All with over 30 s of buffer | Segments arrive at about their playing speed, so buffers hardly grow, and no player needs a lower rung. |
+| 2. Limit | Ladders, the highest rungs first | `CMSD-Dynamic: "vodstore";mb=KBPS`, which Shaka Player obeys by default |
+| 3. Pace | Those that ignore CMSD, such as hls.js | Responses take as long as on a link that is too slow for the excluded rungs. |
+
+A stream's limit changes when its read-ahead window is about to end, so that a switch discards nothing. A paced response is sent at once except for its last 4 bytes, so it holds no memory.
+Every other segment of a ladder carries a very high `mb`, which lifts an earlier limit.
+Shaka Player returns to its rung within 30 s of the limit's end. hls.js can take over 2 minutes, because it buffers 60 MB of the lower one.
+
+| Who is protected | Rule |
+| --- | --- |
+| Any player | A response is delayed by at most 7 s and a third of the buffer, counted from the request. The first one after a start or a seek never is. |
+| A viewer at up to twice the speed | Without CMCD, the buffer is estimated for that speed until the player has shown normal speed. A viewer who then speeds up while being paced, with a player that keeps its rung, can stall. |
+| A player that keeps its rung | Pacing ends after 40 s. It takes at most 5 s of the buffer, or more while 20 s remain. |
+| A CDN or a caching proxy | No signal is sent for a request with `Via` or `CDN-Loop`, through the nginx example, or after a skipped segment. A response with a limit may be cached for at most 10 s. |
+
+### Evidence
+
+A player that switches rungs may still ignore a limit. While the disks are over 25% busy, gateways therefore **probe** up to 3% of the ladders' streams: for at most 32 s, they
+exclude the present rung. Four times as many streams are observed without a signal. The difference between the two groups, less two standard deviations, is the share of adaptive players.
+Probes cost up to 0.5% of the bitrate in the first minutes, and then run about 15 times a minute in the whole cluster.
+
+The **sheddable load** is that share of the disk time which the lowest rungs would save. The reserve falls by 35% of it, to no less than a quarter of `--admission-reserve`.
+Single renditions, fixed players and viewers behind a cache add nothing to it, and so keep their reserve. Bitrate that has been shed counts as load, so shedding admits no further viewers.
+
+### Figures
+
+These are single runs on emulated disks, with the generator's [adaptive players](../scenarios/README.md#adaptive-players), on shared cores of a 32-core machine.
+
+| `vodstore bench scenarios/…` | Result |
+| --- | --- |
+| `overload-adaptive.yaml`, seeds 1 to 3: at the limit and beside a paused server, every read takes 1.5 times as long | Stall ratios of 0.02 to 0.03%, and 25 to 28% of the bitrate lost. Two minutes after the end, 7 to 9% were still lost. |
+| `capacity-adaptive.yaml --seed 9201`, 75 s at 190 and 202 viewers for each disk | No refusal, and 0.12% and 0.41% of the bitrate lost. The reserve was 0.12. Without shedding, 10% of the starts were refused at 190. |
+| `test/bench/players/shed.js`: 12 real players in Chromium, while reads take twice as long | None stalled. Shaka Player lowered its rung within 20 s, and hls.js within 30 s. |

@@ -33,3 +33,19 @@ Only the last was built. The figures of the others are calculated for 1,800 node
 - An unacknowledged delete that has missed its range is visible on the majority's side. A cut-off gateway can still start that video.
 
 **A wrong guess:** a member that answered no serializable read for 1.5 s counted as down. Three running members that lacked CPU time then failed 26 requests in a fault test, which had waited and succeeded before. Silence now counts only after the 10 s for which any call waits, so the first writes of such an outage miss the 1 s. Refused connections still count at once.
+
+## The rules after v0.7.0
+
+A member runs if it has been up since it last had a leader. Dead members are noticed at once, silent ones after 2 s, and members that reach no other after 10 s. Until then a write waits, as it does during an election.
+
+Once a shard has been silent for 0.2 s, a gateway reads the video's keys from one member, or from its own last read. It then asks the storage nodes whether they have the marker of a later write.
+It needs the quorum of a takedown: all but 4 nodes, or 36 of the video's range of 52. The request gets 503 in these cases:
+
+| Case | Why |
+| --- | --- |
+| The video has a pending write, or one that the member has missed | The answer could be outdated. |
+| Too few storage nodes answer. One that has restarted since the member was cut off, or since that last read, does not count, and each that was added or removed since needs a further answer. | They might be the only ones that know of a write. |
+| The video does not exist, in a cluster of over 52 nodes | Only its homes would know of a first upload. A smaller cluster answers 404. |
+| The member was cut off over 24 hours ago, the catalog has been rebuilt since, or any node runs v0.7.0 | The markers prove nothing then. |
+
+`vodstore_gateway_fallback_reads_total` counts these reads by `result`: `member`, `cache` or `failed`.

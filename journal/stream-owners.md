@@ -73,3 +73,22 @@ An owner is a hash of its name, so a restarted gateway gets its streams back. `r
 
 - Restarting them in turn stalled nobody and refused nothing, with a p99 start of 0.53 s.
 - Killing all for 1 s made them read 5,700 manifests from disks that were 88% busy. The slowest request took 10.8 s, so a buffer of 20 s suffices. 14 viewers stalled, whose buffers were not recorded.
+
+## The rules after v0.7.0
+
+A minute later the player requests segment 20, and reaches gateway B. The token tells B that A started the stream, which makes A its **owner**. Only the owner needs the record and
+the manifest, and it sees the stream's requests in order. So B forwards the request to A. A sets the deadline, and tells B where the segment's copies and the stream's window are.
+B reads and verifies the bytes itself, and A answers only with the headers. Playlists, small ranges and the audio of a remuxed file pass through A, as does a segment whose audio was requested well before its video, or that B cannot read.
+
+A sticky or hashing balancer sends the request to A in the first place. A request is never forwarded twice, and every gateway can answer every URL:
+
+| Situation | Who answers |
+| --- | --- |
+| The segment is popular in B's own cache | B |
+| A is dead or paused, which B notices within about 1 s | B. Until A returns, all gateways send the stream's later requests to one successor, chosen by hashing. |
+| A is overloaded and B is not, or A is cut off from metadata or from the video's storage nodes | B, because A declines |
+| B gets no connection to A within about 0.5 s | B |
+| A has not answered a proxy's authorization within 0.7 s, and B reaches metadata | B |
+| A fails during its response, or would answer with an error | B |
+| A transfer from A was slow within the last 10 s | B |
+| The stream's last 16 requests all came through B | B, from now on |

@@ -76,3 +76,20 @@ The independent check of that change found two more of the kind:
   their age would have served the file for that long after hiding it.
 - **nginx accepted the token alone after two silent gateways,** although a third would have refused it. Trying all gateways of the main upstream would never end quickly, since its backups are never marked as failed. Falling back
   only after refused connections would lose the usual outage, in which packets are dropped. A second upstream without backups now has to be exhausted first.
+
+## The rules after v0.7.0
+
+Each gateway reads the catalog's removals every second. While a shard is unreachable or being rebuilt, it asks storage nodes for their recent markers instead: every 2 s, and only those needed for the videos that it has served in the last minute.
+Each video ID has a **range**: the next 52 registered nodes on the ring of witnesses, including draining and drained ones. A delete is acknowledged once 5 nodes hold its marker, and at most 27 of the range lack it.
+The gateway needs answers from all but 4 nodes of the cluster, or from 36 of the range. A drained node is not among the 36, and once stopped it is unreachable like any other until `node remove`. A node that has restarted counts once it has read its marker logs, or after about 10 s if a log is missing or damaged.
+After 24 hours without metadata it trusts no quorum. A node that was removed or declared lost without learning of its drain stays in the ranges for 25 hours, as one that lacks the marker.
+A running stream gets 404 if a node reports its version's removal, and 503 after 8 s without either source. If the quorum needs a node with such a log, the 503 lasts until the catalog is back.
+Without metadata, a video in the trash can get 503 instead of 404, because only a lookup rules out an undelete.
+
+Open responses are checked too. The gateway breaks the connection, or resets the HTTP/2 stream, once the version is removed, the file is hidden, or the signing key or API token is retired.
+A response with a public file also ends after 8 s in which its gateway can read neither the catalog nor a proven copy of it.
+A delete ends a download of the source only once it is 8 s old.
+No gateway can end a response from a cache. The nginx example therefore repeats its check every 2 s while one is open, and caches none of 20 MB or more.
+It ends the response after a refusal or two failed checks.
+It checks a segment with `/play-authorization/open`, which differs from `/play-authorization` only by accepting an expired token.
+It checks a file link with `HEAD` and the response's entity tag in `Vodstore-Open-Response`. A gateway answers 204 unless a takedown applies to that version, even after an overwrite or the link's expiry.

@@ -48,3 +48,23 @@ one frame a second, and no command can recover a file without its `moov` box or 
 - hls.js never starts at a position in or after the last picture ([start_in_last_picture_stalls](bugs/start_in_last_picture_stalls.md)).
 - E-AC-3 with several substreams, object audio or several frames in a sample has no silent frame here, so its gaps get a warning.
 - Dolby Vision and captions are tested with constructed boxes and SEI units only, and nothing in Safari.
+
+## The rules after v0.7.0
+
+These apply to playback only. The download is unchanged. A transport stream needs no repair for audio that starts within 0.9 s of its video and ends within 2 s.
+
+| Source | Playback |
+| --- | --- |
+| Audio that starts over 0.125 s late, ends over 0.25 s early, or drifts by 0.1 s through gaps or overlaps | Silent frames are inserted, or frames dropped |
+| Video that starts over 0.25 s late or ends over 3 s early | The nearest keyframe is repeated; in H.264 and HEVC, only an IDR picture |
+| Subtitles with unsorted cues, decimal commas or missing blank lines | Valid WebVTT in order |
+| A WebVTT part with `X-TIMESTAMP-MAP` | Its `LOCAL` time is the start of the video |
+| A start within a GOP | Begins at the first keyframe |
+| Parameter sets only in the stream; start codes; `hev1`, `avc3` or a malformed sample entry | A conforming init segment |
+| An aspect ratio only in the SPS of MP4 or a remuxed transport stream | The init segment declares it |
+| A transport stream with frames without a timestamp: over 5%, or any if it needs another repair | Their times are interpolated in presentation order; 415 if over 5% lack one and that order is unknown |
+| A transport stream whose first picture is shown over 0.95 s after both its decode time and the start of the audio | The first keyframe is repeated |
+| Video or audio that only a later table of a transport stream declares | Served and padded |
+| A transport stream with lost packets | Damaged frames are omitted, and duplicate packets. So are the pictures up to the next keyframe, if that is within 5 s, they are a minority, and the video is not H.264 with open GOPs. No repair if the audio format changes, or if the counters seem wrong: most pictures have a gap, or three or more gaps all end at the same value. Up to 3 consecutive wrong counters are ignored if the sequence resumes, and so is a jump within a picture whose declared length is complete. Any other jump counts as a loss |
+| Concatenated transport streams | One timeline; the picture stands still while audio outlasts or precedes it |
+| Concatenated fragmented MP4 recordings | One timeline; 415 if their parameters differ |

@@ -98,3 +98,21 @@ Both are built, because the operator's two caps decide where the memory is. With
 
 Nodes are better: a stream that is balanced for each request needs no second hop, and unused bytes stay off the network. A gateway
 holds a window only if it can make it longer.
+
+## The rules after v0.7.0
+
+The player has buffered 20 s, which sets the read's deadline. B needs no read if the segment is in its cache, or another request is reading it.
+
+Each home has a **block** of 313 kB of the segment. A read replica may have all of it.
+
+On hard disks, B first asks the holders for a **report**, which needs no disk. It says whether the block is in memory or on flash, and how long the disk's queue is. B selects the replica
+or 8 holders, and sends each a request with the deadline and the sizes of the following blocks. Each node queues one disk operation, which reads the blocks of segments 20 to 35
+as a window. A remembers these nodes, so segments 21 to 35 need neither reports nor disks.
+
+A hard disk takes about 10 ms to reach a block, and under 2 ms to read it. A node whose operations take over 2 ms therefore reads a **window** of a stream's consecutive blocks in one operation,
+and keeps each block in `--storage-cache-bytes` until it is requested. Reports let any gateway find a window, and streams at the same position share one.
+
+A longer window saves positioning time, but wastes more if the viewer seeks or leaves. The gateway chooses the length with the least disk time for each requested block, from the disk's measured speed,
+the observed rate of leaving and the node's free memory. It also learns when a ladder's players switch, and ends windows there. At 5 Mbit/s with 16 MB for each viewer, that is about 16 segments.
+
+If a holder pauses, another node reads the rest of the window. Once the first has resumed, the gateway requests each remaining block from all 9, so a further pause causes no disk operation.

@@ -90,3 +90,15 @@ One sync of the reservation took over 30 s on ext4, and the watchdog declared th
 | Also assigned memory of 24 GB, alternate replicas and [the other changes](switch-forecast.md) | 248 | 15.6 | 0.97 | 218 to 248 MB/s |
 
 A first trial of the second row at 205 collapsed in its warm-up, with a scheduling lag of up to 0.6 s on an overloaded machine, and is discarded.
+
+## The rules after v0.7.0
+
+| Event | The arena |
+| --- | --- |
+| `vodstore storage format`, or a node's start | Takes the outermost free space, up to half of the disk, and leaves 5% of the disk free. It does so only if it can grow by 5% of the disk. For 16 TB that takes about 2 minutes on ext4, and under a second on XFS. |
+| A new replica | Gives it the outermost range that fits. Without one, the replica is an ordinary file. |
+| A replica is read much more than those outside it | Exchanges them in idle disk time, if the last week's reads would have repaid that twice. The counts begin anew at each start. |
+| Under 2% of the disk is free outside it | Shrinks from the inside. If it is full, the innermost replicas are evicted, after those in ordinary files. |
+| Power loss | Keeps every committed replica. It has no index that could be damaged. |
+
+`df` counts the arena as used, even while it is empty. vodstore counts it as free, and `vodstore_storage_disk_arena_bytes` has its size.

@@ -2,7 +2,7 @@
 // moves, repair, drain, rebalancing, audits and garbage collection. It moves no bytes itself.
 //
 // Packages health, audit, repair, mover and gc do the maintenance, and this one connects them with
-// the planner and the gateways. Nothing in memory has to survive a failover, but a standby shadows the planner. See docs/architecture.md.
+// the planner and the gateways. Nothing in memory has to survive a failover, but a standby shadows the planner. See docs/design.md.
 package controller
 
 import (

@@ -18,7 +18,7 @@ const (
 	maxSpillBytes = 8 << 30
 )
 
-// memoryLimits divides --memory-bytes (docs/architecture.md). A quarter remains for connections and garbage.
+// memoryLimits divides --memory-bytes (journal/gateway-budget.md). A quarter remains for connections and garbage.
 type memoryLimits struct {
 	// reading bounds the objects being read, until their responses end or wait for their viewers.
 	reading            int64

@@ -1,5 +1,5 @@
 // Package model is the queueing model: service times, their estimator, and the stall bounds.
-// docs/scheduling.md derives the formulas. Times are in seconds and rates are per second.
+// journal/optimizer.md derives the formulas. Times are in seconds and rates are per second.
 package model
 
 import "math"

@@ -1,6 +1,6 @@
 # Admitted viewers stalled after changing their behavior
 
-Fixed up to a rise of their cost by the factor 1.25, and for adaptive players [by shedding](../shedding.md) up to at least 1.5. A larger rise stays open, because [no reserve covers all](../../docs/scheduling.md#the-reserve).
+Fixed up to a rise of their cost by the factor 1.25, and for adaptive players [by shedding](../shedding.md) up to at least 1.5. A larger rise stays open, because [no reserve covers all](../../docs/design.md#the-reserve).
 
 **Found by** the overload benchmarks.
 

@@ -39,39 +39,84 @@ func listAnchors(text string) (anchors []string) {
 	return anchors
 }
 
+// listFiles returns the files below directory whose names match pattern.
+func listFiles(t *testing.T, directory, pattern string) (names []string) {
+	matcher := regexp.MustCompile(pattern)
+	require.NoError(t, fs.WalkDir(root, directory, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.Name() == ".git" || entry.Name() == "node_modules":
+			return fs.SkipDir
+		case !entry.IsDir() && matcher.MatchString(name):
+			names = append(names, name)
+		}
+		return nil
+	}))
+	return names
+}
+
+// assertExists checks the file that page refers to, and its heading unless anchor is empty.
+func assertExists(t *testing.T, page, target, anchor string) {
+	if _, err := fs.Stat(root, target); assert.NoError(t, err, page) && anchor != "" {
+		assert.True(t, slices.Contains(listAnchors(readText(t, target)), anchor), "%s refers to %s, which has no heading #%s", page, target, anchor)
+	}
+}
+
 func TestLinksResolveInThePackagedManual(t *testing.T) {
-	packaged := strings.Fields(findMatches(`(?m)^documents=\((.*)\)`, readText(t, "deploy/release.sh"))[0])
-	pages, err := fs.Glob(root, "docs/*.md")
-	require.NoError(t, err)
-	for _, page := range append(pages, "README.md", "KNOWN_ISSUES.md", "CHANGELOG.md", "scenarios/README.md", "journal/README.md") {
-		for _, link := range findMatches(`\]\(([^):]+)\)`, readText(t, page)) {
-			target, anchor, hasAnchor := strings.Cut(link, "#")
-			if target = path.Join(path.Dir(page), target); link[0] == '#' {
-				target = page
-			}
-			isPackaged := slices.ContainsFunc(packaged, func(prefix string) bool { return strings.HasPrefix(target+"/", prefix+"/") })
-			assert.True(t, isPackaged, "%s links to %s, which deploy/release.sh omits", page, target)
-			if _, err := fs.Stat(root, target); assert.NoError(t, err, page) && hasAnchor {
-				assert.True(t, slices.Contains(listAnchors(readText(t, target)), anchor), "%s links to %s, which has no such heading", page, link)
+	packaged := strings.Fields(findMatches(`(?ms)^documents=\((.*?)\)`, readText(t, "deploy/release.sh"))[0])
+	code := regexp.MustCompile("(?s)```.*?```|`[^`\n]*`")
+	for _, document := range packaged {
+		for _, page := range listFiles(t, document, `\.md$`) {
+			for _, link := range findMatches(`\]\(([^):]+)\)`, code.ReplaceAllString(readText(t, page), "")) {
+				target, anchor, _ := strings.Cut(link, "#")
+				if target = path.Join(path.Dir(page), target); link[0] == '#' {
+					target = page
+				}
+				isPackaged := slices.ContainsFunc(packaged, func(prefix string) bool { return strings.HasPrefix(target+"/", prefix+"/") })
+				assert.True(t, isPackaged, "%s links to %s, which deploy/release.sh omits", page, target)
+				assertExists(t, page, target, anchor)
 			}
 		}
 	}
 }
 
+func TestSourceFilesReferToExistingDocuments(t *testing.T) {
+	reference := regexp.MustCompile(`(?:"([A-Z][^"\\\n]+)\\?" in )?\b((?:docs|journal|internal)/[\w./-]+\.md)(?:#([\w-]+))?`)
+	for _, name := range listFiles(t, ".", `\.(go|js|py|sh|yaml|conf|service|env|html)$`) {
+		for _, match := range reference.FindAllStringSubmatch(readText(t, name), -1) {
+			heading, target, anchor := match[1], match[2], match[3]
+			if heading != "" {
+				anchor = listAnchors("# " + heading)[0]
+			}
+			assertExists(t, name, target, anchor)
+		}
+	}
+}
+
+func TestREADMELinksToEveryPage(t *testing.T) {
+	for _, page := range listFiles(t, "docs", `\.md$`) {
+		assert.True(t, strings.Contains(readText(t, "README.md"), "]("+page), "README.md has no link to %s", page)
+	}
+}
+
+func TestEveryAlertHasAnAction(t *testing.T) {
+	for _, alert := range findMatches(`alert: Vodstore(\w+)`, readText(t, "deploy/monitoring/alerts.yaml")) {
+		assert.True(t, strings.Contains(readText(t, "docs/operations.md"), "`"+alert+"`"), "docs/operations.md omits the alert %s", alert)
+	}
+}
+
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 	expectedFailures, testNames := map[string]bool{}, map[string]bool{}
-	require.NoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && strings.HasSuffix(name, "_test.go") {
-			source := readText(t, name)
-			for _, bug := range findMatches(`known issue (\w+_\w+)`, source) {
-				expectedFailures[bug] = true
-			}
-			for _, testName := range findMatches(`(?m)^func (Test\w+)`, source) {
-				testNames[testName] = true
-			}
+	for _, name := range listFiles(t, ".", `_test\.go$`) {
+		source := readText(t, name)
+		for _, bug := range findMatches(`known issue (\w+_\w+)`, source) {
+			expectedFailures[bug] = true
 		}
-		return err
-	}))
+		for _, testName := range findMatches(`(?m)^func (Test\w+)`, source) {
+			testNames[testName] = true
+		}
+	}
 	text := readText(t, "KNOWN_ISSUES.md")
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(expectedFailures)), findMatches("(?m)^\\| `(\\w+)` \\|.*`Test", text))
 	for _, testName := range findMatches("`(Test\\w+)", text) {

@@ -54,7 +54,7 @@ var corruptions = map[string]func(random *rand.Rand, data, other []byte) []byte{
 	"remove": func(*rand.Rand, []byte, []byte) []byte { return nil },
 }
 
-// getHeaderSize follows docs/formats.md.
+// getHeaderSize follows internal/storage/FORMAT.md.
 func getHeaderSize(data []byte) int { return min(79+int(data[5]), len(data)) }
 
 // readContent returns the content of a copy, and where that is stored. A replica's entry names a range of a slab.

@@ -17,7 +17,7 @@ import (
 
 const (
 	viewCountInterval = 20 * time.Second
-	// popularStartCount starts suffice for replicas on flash (docs/replicas.md).
+	// popularStartCount starts suffice for replicas on flash (docs/design.md).
 	popularStartCount = 16
 	replicaTimeout    = 10 * time.Second
 )

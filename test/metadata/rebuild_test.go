@@ -34,7 +34,7 @@ var (
 
 // BenchmarkRebuild rebuilds a catalog of -records videos without a backup, and then again over the
 // result, as after a restore. The members and the controller are processes. The storage nodes are
-// production marker stores without fragment files. See docs/benchmarks.md.
+// production marker stores without fragment files. See journal/figures-v0.7.0.md.
 func BenchmarkRebuild(b *testing.B) {
 	g := startMemberGroup(b, *scaleMembers, cmp.Or(*rebuildShards, server.CountShards(int64(*scaleRecords))))
 	g.writeCommitMarkers(g.startMarkerStores())

@@ -89,7 +89,7 @@ func isOnLostServer(record *video.Record) bool {
 }
 
 // BenchmarkCatalog loads a catalog of records without fragments, and measures lookups and commits
-// during each maintenance operation. See docs/benchmarks.md.
+// during each maintenance operation. See journal/figures-v0.7.0.md.
 func BenchmarkCatalog(b *testing.B) {
 	var g *memberGroup
 	if *scaleCredentials == "" {

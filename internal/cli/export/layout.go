@@ -1,4 +1,4 @@
-// Package export copies a cluster's videos to an S3 bucket as plain files, and restores them (docs/export.md).
+// Package export copies a cluster's videos to an S3 bucket as plain files, and restores them (docs/second-site.md).
 package export
 
 import (

@@ -37,7 +37,7 @@ const (
 	bitrateTolerance = 0.05
 )
 
-// shedding decides how much load the gateways shed, and how much of the reserve that replaces (docs/shedding.md).
+// shedding decides how much load the gateways shed, and how much of the reserve that replaces (docs/design.md).
 type shedding struct {
 	model.SheddingState
 	hasReports bool

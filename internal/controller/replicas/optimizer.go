@@ -1,5 +1,5 @@
 // Package replicas decides which ranges of which videos get read replicas, on which nodes, and which parts
-// of them stay in memory and on flash. See docs/replicas.md.
+// of them stay in memory and on flash. See docs/design.md.
 //
 // It is level-triggered. A pass finds the score at which the budget is spent from a sample of the catalog.
 // It then scans the catalog, and queues the versions that differ from that ranking and the replicas that

@@ -10,7 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// The first byte of an encoded manifest is its version. docs/formats.md specifies the formats.
+// The first byte of an encoded manifest is its version. internal/format/FORMAT.md specifies the formats.
 const (
 	plainVersion   = 1
 	compactVersion = 2

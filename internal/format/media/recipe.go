@@ -14,7 +14,7 @@ import (
 )
 
 // A recipe object reassembles one window of the source. It holds the window's extent map and its
-// residual (the bytes that are in no playback object). docs/formats.md specifies the format.
+// residual (the bytes that are in no playback object). internal/format/FORMAT.md specifies the format.
 const (
 	recipeVersion = 1
 	// maxWindowBytes and recipeTargetBytes bound the work for a Range request.

@@ -1,5 +1,5 @@
 // Package transport carries fragment data between processes: a framed, multiplexed protocol for
-// reads, and HTTP for the writes of copies. docs/formats.md specifies the read protocol.
+// reads, and HTTP for the writes of copies. internal/fragment/FORMAT.md specifies the read protocol.
 package transport
 
 import (

@@ -15,7 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// The write protocol is one full-duplex HTTP request (docs/formats.md).
+// The write protocol is one full-duplex HTTP request (internal/fragment/FORMAT.md).
 const (
 	WriteCopyPath = "/vodstore.v1.Storage/WriteCopy"
 	// MaxWriteFrameBytes limits one block or manifest.

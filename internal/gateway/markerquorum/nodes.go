@@ -1,5 +1,5 @@
 // Package markerquorum is all that a gateway without metadata asks of the markers on the storage
-// nodes: which versions were removed, and whether a video has changed (docs/outages.md).
+// nodes: which versions were removed, and whether a video has changed (docs/guarantees.md).
 package markerquorum
 
 import (

@@ -1,5 +1,5 @@
 // Package shedding lowers the load of admitted streams under overload. It keeps players from extending long
-// buffers, and moves them to lower rungs (docs/shedding.md).
+// buffers, and moves them to lower rungs (docs/design.md).
 package shedding
 
 import (

@@ -1,5 +1,5 @@
 // Package optimizer computes server prices, read probabilities and placements from the queueing
-// model. It does no I/O. docs/scheduling.md derives the formulas.
+// model. It does no I/O. journal/optimizer.md derives the formulas.
 package optimizer
 
 import (

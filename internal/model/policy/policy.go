@@ -21,7 +21,7 @@ const (
 )
 
 // Policy is a set of enabled mechanisms. Only "full" is meant for production; the others exist
-// for the comparisons in docs/benchmarks.md and journal/mechanism-gains.md.
+// for the comparisons in journal/mechanism-gains.md.
 type Policy struct {
 	Name           string
 	Selection      Selection

@@ -1,5 +1,5 @@
 // Package replica estimates the disk time that a read replica of each part of a video would save.
-// It does no I/O. See docs/replicas.md and journal/replica-ranking.md.
+// It does no I/O. See docs/design.md and journal/replica-ranking.md.
 package replica
 
 import (

@@ -36,7 +36,7 @@ type Identity struct {
 
 func (i *Identity) getHeaderSize() int64 { return int64(headerOverhead + len(i.VideoID)) }
 
-// header starts a copy file; the blocks and the manifest follow it (docs/formats.md).
+// header starts a copy file; the blocks and the manifest follow it (internal/storage/FORMAT.md).
 type header struct {
 	Identity
 	blockCount       uint32

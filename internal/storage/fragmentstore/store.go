@@ -1,5 +1,5 @@
 // Package fragmentstore keeps a storage node's copies: immutable, self-identifying files on
-// several disks (docs/formats.md). No lock that reads or status calls need is held during I/O,
+// several disks (internal/storage/FORMAT.md). No lock that reads or status calls need is held during I/O,
 // so a hung disk blocks only the calls that use it.
 package fragmentstore
 

@@ -1,4 +1,4 @@
-// Package markerlog stores the markers of one disk in an append-only file (docs/formats.md).
+// Package markerlog stores the markers of one disk in an append-only file (internal/storage/FORMAT.md).
 package markerlog
 
 import (

@@ -12,7 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-// A file holds one piece, as pages that are each followed by a checksum (docs/formats.md).
+// A file holds one piece, as pages that are each followed by a checksum (internal/storage/FORMAT.md).
 const (
 	fileNameFormat = "%52s.%d.%d.%d"
 	pageBytes      = 32 << 10

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Follows docs/disk-disposal.md on a node with two ext4 hard disks whose free space holds read replicas. The node is killed
+"""Follows "Replace a disk" in docs/operations.md on a node with two ext4 hard disks whose free space holds read replicas. The node is killed
 during the drain while uploads continue. No fragment may need a repair. Usage: SCRIPT BINARY. Requires root and loop devices.
 See harness.py. CONTROL=1 kills nothing."""
 from harness import *
