@@ -47,6 +47,11 @@ function watchResponse(request) {
         checkedAt = startedAt - maxLinkEntryAgeMs / 2; // Its second check may still be in time.
     }
 
+    function endResponse(cause) {
+        request.error(`ended a response after ${sentBytes} of ${length} bytes: ${cause}`);
+        request.return(444);
+    }
+
     function handleCheck(reply, isRetry) {
         // Without token.conf, a stream's check gets 404 if no gateway answers.
         const isRefused = isStream ? reply.status === 403 : reply.status < 500;
@@ -57,14 +62,14 @@ function watchResponse(request) {
             // Without a key, another gateway may answer in place of one that fails every check.
             return request.subrequest(checkLocation, {method: 'HEAD'}, retryReply => handleCheck(retryReply, true));
         } else if (isRefused || Math.max(Date.now(), checkedAt + checkIntervalMs) - allowedAt > maxEvidenceAgeMs) {
-            return request.return(444);
+            return endResponse(`its check got status ${reply.status}, and the last approval is ${Date.now() - allowedAt} ms old`);
         }
         pollResponse();
     }
 
     function handleCacheStatus(reply) {
         isStored = reply.variables.upstream_cache_status === 'HIT';
-        return isStored ? pollResponse() : request.return(444);
+        return isStored ? pollResponse() : endResponse('the miss is idle and not in the cache');
     }
 
     function pollResponse() {
@@ -74,7 +79,7 @@ function watchResponse(request) {
         if (sentBytes >= length) {
             request.return(204);
         } else if (now - startedAt > sendTimeoutMs + length / minBytesPerMs || now - sentAt > linkReadTimeoutMs) {
-            request.return(444);
+            endResponse('the viewer is too slow');
         } else if (isStream && !isStored && now - sentAt > streamReadTimeoutMs) {
             request.subrequest('/check-cache', {method: 'HEAD'}, handleCacheStatus);
         } else if (now - checkedAt >= checkIntervalMs) {

@@ -64,7 +64,7 @@ func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool)
 	site = strings.NewReplacer("listen 8000", "listen "+address, "/var/cache/nginx-vodstore", "cache").Replace(site)
 	currentUser, err := user.Current()
 	require.NoError(t, err)
-	configuration := c.installScripts(t, directory) + "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
+	configuration := c.installScripts(t, directory) + "daemon off; error_log stderr; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
 	if checksTokens {
 		site = strings.Replace(site, "# include ", "include ", 1)
 	}
@@ -73,7 +73,7 @@ func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool)
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration+site+"}\n"), 0o600))
 
-	command := exec.Command(nginx, "-p", directory, "-c", "nginx.conf", "-e", "error.log")
+	command := exec.Command(nginx, "-p", directory, "-c", "nginx.conf", "-e", "stderr")
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())) })
