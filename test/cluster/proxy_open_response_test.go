@@ -34,11 +34,13 @@ func TestProxyEndsOnlyTruncatedResponsesOfAStoredVideo(t *testing.T) {
 	}
 	relayServer := httptest.NewServer(relay)
 	t.Cleanup(relayServer.Close)
-	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxyFor(t, relayServer.URL)}
+	// The relay pauses with this process, which would fail the checks of the responses that must remain open.
+	truncatingProxy := harness{Cluster: h.Cluster, gateway: h.StartProxyFor(t, relayServer.URL)}
+	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}
 	tokenProxy := harness{Cluster: h.Cluster, gateway: h.StartProxyWithTokenCheck(t)}
 
 	t.Run("a viewer pauses within a miss", func(t *testing.T) {
-		truncated, paused := proxy.openResponses(t, truncatedPath), proxy.openResponses(t, segmentPath, linkPath)
+		truncated, paused := truncatingProxy.openResponses(t, truncatedPath), proxy.openResponses(t, segmentPath, linkPath)
 		time.Sleep(22 * time.Second)
 		resumedAt := time.Now()
 		assertReadResult(t, truncated, io.ErrUnexpectedEOF)
