@@ -29,19 +29,30 @@ func TestStreamOwners(t *testing.T) {
 		}
 		require.True(t, bytes.Equal(content, played))
 	}
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		paths, previous := h.startStream(t, h.upload(t, "probe", content[:10])), h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total")
-		h.selectGateway(1).readSegments(t, paths)
-		h.selectGateway(2).readSegments(t, paths)
-		require.Equal(t, previous+20, h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total"))
-	}, waitTimeout, pollInterval, "the gateways know each other")
+	waitForForwarding := func(t *testing.T) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			paths, previous := h.startStream(t, h.upload(t, "probe", content[:10])), h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total")
+			h.selectGateway(1).readSegments(t, paths)
+			h.selectGateway(2).readSegments(t, paths)
+			require.Equal(t, previous+20, h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total"))
+		}, waitTimeout, pollInterval, "the gateways know each other")
+	}
+	waitForForwarding(t)
 
 	t.Run("one gateway opens the version", func(t *testing.T) {
-		record := h.upload(t, "pilot", content)
-		lookupCount, manifestCount := h.sumCounter(t, "catalog_lookups_total"), h.sumCounter(t, "manifest_reads_total")
-		playThrough(t, h.startStream(t, record), 0, 1, 2)
-		require.Equal(t, lookupCount+1, h.sumCounter(t, "catalog_lookups_total"))
-		require.Equal(t, manifestCount+1, h.sumCounter(t, "manifest_reads_total"))
+		// A gateway also opens it if the owner needs over 700 ms for an authorization, as on saturated cores.
+		for attempt := range 3 {
+			record, fallbackCount := h.upload(t, fmt.Sprint("pilot-", attempt), content), h.sumCounter(t, "forwarding_fallbacks_total")
+			lookupCount, manifestCount := h.sumCounter(t, "catalog_lookups_total"), h.sumCounter(t, "manifest_reads_total")
+			playThrough(t, h.startStream(t, record), 0, 1, 2)
+			if h.sumCounter(t, "forwarding_fallbacks_total") == fallbackCount {
+				require.Equal(t, lookupCount+1, h.sumCounter(t, "catalog_lookups_total"))
+				require.Equal(t, manifestCount+1, h.sumCounter(t, "manifest_reads_total"))
+				return
+			}
+			waitForForwarding(t)
+		}
+		t.Fatal("a relayed request failed in every attempt")
 	})
 
 	t.Run("a relayed response equals the owner's", func(t *testing.T) {
