@@ -25,6 +25,9 @@ type Precondition struct {
 	IfNotDeleted bool
 	// IfPublicRevision, unless empty, is the required revision of the replaced version's public files. Only the commit of an upload checks it.
 	IfPublicRevision string
+	// IfOrderBelow, unless 0, refuses the write once a commit or delete of the ID has this order. Unlike a tag, it
+	// also detects writes that have restored the earlier state. Only the commit of an upload checks it.
+	IfOrderBelow uint64
 }
 
 // FormatEntityTag returns the value of the version's ETag header.

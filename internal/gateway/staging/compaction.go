@@ -69,9 +69,7 @@ func (v *view) planCompaction(now time.Time) compaction {
 			planned.isReferenced[source.Version] = true
 		}
 	}
-	planned.isEmpty = !v.isCommitted() && v.isEmpty() && len(v.Uploads) == 0 && !slices.ContainsFunc(v.Snapshots, func(candidate *snapshot) bool {
-		return !candidate.IsReleased && now.Sub(candidate.PreparedAt) < maxCommitDelay
-	})
+	planned.isEmpty = !v.isCommitted() && v.isEmpty() && len(v.Uploads) == 0 && !slices.ContainsFunc(v.Snapshots, func(candidate *snapshot) bool { return candidate.isUnresolved(now) })
 	return planned
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 const (
@@ -62,12 +63,12 @@ func (s *Store) getCachedLog(id string) *cachedLog {
 
 // readLog calls read with the state after all acknowledged packs.
 func (s *Store) readLog(ctx context.Context, id string, read func(*state)) error {
-	head, err := s.findCurrentVersion(ctx, id)
-	if err != nil {
-		return err
-	} else if head == nil {
+	head, err := s.Videos.Catalog.GetVideo(ctx, id)
+	if errors.Is(err, kv.ErrNotFound) {
 		read(newState(0))
 		return nil
+	} else if err != nil {
+		return err
 	}
 	log := s.getCachedLog(id)
 	log.mutex.Lock()

@@ -52,6 +52,11 @@ type snapshot struct {
 	IsReleased bool
 }
 
+// isUnresolved reports whether the commit of the snapshot may be in progress, or may lack its release.
+func (s *snapshot) isUnresolved(now time.Time) bool {
+	return !s.IsReleased && now.Sub(s.PreparedAt) < maxCommitDelay
+}
+
 // state is the result of a log's operations.
 type state struct {
 	// Start identifies the log, whose ID is used again after it has been erased.
@@ -196,7 +201,7 @@ func (s *state) findSnapshot(version video.Version) (index int) {
 }
 
 // release takes a version that has been current. No earlier snapshot can be committed after that, because each
-// commit is conditional on the version that was current before its snapshot was logged.
+// commit is conditional on the video's last write before its snapshot was logged.
 func (s *state) release(version video.Version) {
 	index := s.findSnapshot(version)
 	if index < 0 {

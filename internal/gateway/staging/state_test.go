@@ -33,7 +33,7 @@ func (l *simulatedLog) appendPack(t require.TestingT, operations ...operation) {
 
 func (l *simulatedLog) readView(cached *state) *view {
 	cached.applyPacks(slices.DeleteFunc(slices.Clone(l.stored), func(stored *pack) bool { return stored.position <= cached.Position }))
-	return newView(cached, l.current)
+	return newView(cached, videoLookup{video: l.current})
 }
 
 func (l *simulatedLog) beginCommit(t *rapid.T, v *view) {

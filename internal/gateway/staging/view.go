@@ -2,28 +2,25 @@ package staging
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // view is a directory at one time: the snapshot of the video's current version, overlaid by the later changes.
 type view struct {
 	*state
-	video *video.Placement // nil without a current version
+	videoLookup
 	// committed is empty unless the current version came from this directory.
 	committed *snapshot
 }
 
-func newView(current *state, placement *video.Placement) *view {
-	v := &view{state: current, video: placement, committed: &snapshot{}}
-	if placement != nil {
-		if index := current.findSnapshot(placement.Version); index >= 0 {
-			v.committed = current.Snapshots[index]
-		}
+func newView(current *state, lookup videoLookup) *view {
+	v := &view{state: current, videoLookup: lookup, committed: &snapshot{}}
+	if index := current.findSnapshot(lookup.getVersion()); index >= 0 {
+		v.committed = current.Snapshots[index]
 	}
 	return v
 }
@@ -93,43 +90,80 @@ func (v *view) listUploads() (uploads []*Object) {
 	return uploads
 }
 
-// getPrecondition requires that the video is as in the view.
+// getPrecondition requires that the video has not been written since the view. So the commits of a directory have the order of their snapshots.
 func (v *view) getPrecondition() video.Precondition {
 	if v.video == nil {
-		return video.Precondition{IfNoneMatch: "*"}
+		return video.Precondition{IfNoneMatch: "*", IfOrderBelow: v.deletionOrder + 1}
 	}
-	return video.Precondition{IfMatch: v.video.GetPublicVersion().FormatEntityTag()}
+	return video.Precondition{IfMatch: v.video.GetPublicVersion().FormatEntityTag(), IfOrderBelow: max(v.deletionOrder, v.video.GetMaxPlacementOrder()) + 1}
 }
 
-// findCurrentVersion returns nil for an absent or empty ID.
-func (s *Store) findCurrentVersion(ctx context.Context, id string) (*video.Placement, error) {
-	if id == "" {
-		return nil, nil
+// listUnresolved returns the versions of the later snapshots, whose commits may have succeeded.
+func (v *view) listUnresolved(now time.Time) (versions []video.Version) {
+	for _, candidate := range v.Snapshots[slices.Index(v.Snapshots, v.committed)+1:] {
+		if candidate.isUnresolved(now) {
+			versions = append(versions, candidate.Version)
+		}
 	}
-	placement, err := s.Videos.Catalog.GetVideo(ctx, id)
-	if errors.Is(err, kv.ErrNotFound) {
-		return nil, nil
+	return versions
+}
+
+// videoLookup is the state of a directory's video.
+type videoLookup struct {
+	video         *video.Placement // nil without a current version
+	deletionOrder uint64
+}
+
+func (l videoLookup) getVersion() (version video.Version) {
+	if l.video != nil {
+		version = l.video.Version
 	}
-	return placement, err
+	return version
+}
+
+func (s *Store) lookUpVideo(ctx context.Context, d directory) (lookup videoLookup, err error) {
+	if d.videoID != "" {
+		lookup.video, lookup.deletionOrder, err = s.Videos.Catalog.GetVideoAndDeletion(ctx, d.videoID)
+	}
+	return lookup, err
+}
+
+// findLastCommit returns the last of versions that has been committed, or the zero version.
+func (s *Store) findLastCommit(ctx context.Context, d directory, versions []video.Version) (video.Version, error) {
+	for _, version := range slices.Backward(versions) {
+		if wasCommitted, err := s.Videos.Catalog.WasCommitted(ctx, video.Reference{ID: d.videoID, Version: version}); wasCommitted || err != nil {
+			return version, err
+		}
+	}
+	return video.Version{}, nil
 }
 
 // readView returns the result of read for a view that includes every acknowledged write. read may run repeatedly, and must not retain the state.
+//
+// The video and the log are read separately, so a log that shows another commit than the video needs a second lookup.
 func readView[T any](ctx context.Context, s *Store, d directory, read func(*view) T) (result T, err error) {
-	placement, err := s.findCurrentVersion(ctx, d.videoID)
+	lookup, err := s.lookUpVideo(ctx, d)
 	for err == nil {
-		lacksSnapshot := false
-		err = s.readLog(ctx, d.getLogID(), func(current *state) {
-			v := newView(current, placement)
-			result, lacksSnapshot = read(v), placement != nil && !v.isCommitted()
-		})
-		if err != nil || !lacksSnapshot {
+		var lacksSnapshot bool
+		var unresolved []video.Version
+		var lastCommit video.Version
+		if err = s.readLog(ctx, d.getLogID(), func(current *state) {
+			v := newView(current, lookup)
+			result, lacksSnapshot, unresolved = read(v), !v.isCommitted() && len(v.Snapshots) > 0, v.listUnresolved(s.getTime())
+		}); err == nil {
+			lastCommit, err = s.findLastCommit(ctx, d, unresolved)
+		}
+		hasLaterCommit, previous := lastCommit != video.Version{}, lookup
+		if err != nil || !lacksSnapshot && !hasLaterCommit {
+			break
+		} else if lookup, err = s.lookUpVideo(ctx, d); err != nil || lookup.getVersion() != previous.getVersion() || lookup.deletionOrder != previous.deletionOrder {
+			continue
+		} else if !hasLaterCommit {
 			break
 		}
-		// A later commit may have released the snapshot in between.
-		previous := placement.Version
-		if placement, err = s.findCurrentVersion(ctx, d.videoID); placement != nil && placement.Version == previous {
-			break
-		}
+		// The version was deleted or replaced before its release, which must not show its objects as staged again.
+		err = s.appendToLog(d, nil, operation{Kind: releaseSnapshot, Version: lastCommit})
+		s.scheduleCompaction(d)
 	}
 	return result, err
 }

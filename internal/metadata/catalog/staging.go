@@ -32,6 +32,24 @@ func (c *Catalog) ScanStagedVersions(ctx context.Context, prefix string, visit f
 	return nil
 }
 
+// GetVideoAndDeletion returns the current version, or nil, and the order of the ID's last delete, or 0.
+func (c *Catalog) GetVideoAndDeletion(ctx context.Context, id string) (current *video.Placement, deletionOrder uint64, err error) {
+	state, err := c.getShard(id).readCurrentState(ctx, id)
+	if err != nil {
+		return nil, 0, err
+	} else if state.Current != nil {
+		current, err = state.describeVersion(state.Current.Version)
+	}
+	return current, state.GetLastOrder(), err
+}
+
+// WasCommitted reports whether an upload has been committed within the last 10 minutes. Its write may be pending.
+func (c *Catalog) WasCommitted(ctx context.Context, reference video.Reference) (bool, error) {
+	var intent UploadIntent
+	_, err := c.getShard(reference.ID).ReadValue(ctx, schema.FormatVersionKey(schema.UploadPrefix, reference), &intent)
+	return intent.State == UploadCommitted, err
+}
+
 // EraseStagingID is DeleteVideoIf without the trash.
 func (c *Catalog) EraseStagingID(ctx context.Context, id string, precondition video.Precondition) error {
 	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition}).runDelete)

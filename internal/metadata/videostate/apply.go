@@ -93,6 +93,8 @@ func (a Upload) apply(t *transition) error {
 		return err
 	} else if t.Precondition.IfNotDeleted && t.Current == nil && t.GetLastOrder() > 0 {
 		return fmt.Errorf("%w: video %q was deleted", video.ErrPreconditionFailed, t.ID)
+	} else if limit := t.Precondition.IfOrderBelow; limit > 0 && (t.GetLastOrder() >= limit || t.Current != nil && t.Current.GetCommitOrder() >= limit) {
+		return fmt.Errorf("%w: video %q has been written since its lookup", video.ErrPreconditionFailed, t.ID)
 	}
 	t.orderCreation(&a.Record)
 	if t.inheritFromCurrent(&a.Record); a.Period != nil {

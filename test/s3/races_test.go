@@ -1,0 +1,127 @@
+package s3_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/client"
+)
+
+// buildArchive returns a small file that can be played.
+func buildArchive(t *testing.T) []byte {
+	files := fstest.MapFS{}
+	for name, content := range buildPackage("", 1) {
+		files[name] = &fstest.MapFile{Data: content}
+	}
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(files))
+	require.NoError(t, writer.Close())
+	return archive.Bytes()
+}
+
+// A view is read in several steps, and a commit is written in several. Gateway 1 is paused between them, while gateway 0 writes.
+func TestPausedGateway(t *testing.T) {
+	h := startHarness(t, 12)
+	first, err := client.New(client.Config{Gateways: h.Gateways[:1], Token: h.Token})
+	require.NoError(t, err)
+	runDuringPause := func(t *testing.T, action func()) {
+		require.NoError(t, h.Signal("gateway-1", syscall.SIGSTOP))
+		defer func() { require.NoError(t, h.Signal("gateway-1", syscall.SIGCONT)) }()
+		action()
+	}
+	stagePackage := func(t *testing.T, id string) (prefix string) {
+		prefix = "vod/" + id + "/"
+		var group sync.WaitGroup
+		for key, content := range buildPackage(prefix, 1) {
+			group.Go(func() { assert.NoError(t, putObject(t, h.endpoints[0], key, content)) })
+		}
+		group.Wait()
+		return prefix
+	}
+	hasVideo := func(t *testing.T, id string) bool {
+		_, err := first.GetVideo(t.Context(), id)
+		require.True(t, err == nil || client.HasStatus(err, http.StatusNotFound), err)
+		return err == nil
+	}
+	putInBackground := func(t *testing.T, key string, content []byte) <-chan error {
+		result := make(chan error, 1)
+		go func() { result <- putObject(t, h.endpoints[1], key, content) }()
+		return result
+	}
+
+	t.Run("ReadsDuringTheFirstCommit", func(t *testing.T) {
+		for round := range 4 {
+			prefix := stagePackage(t, fmt.Sprint("read-", round))
+			var isDone atomic.Bool
+			var readCount atomic.Int64
+			var readers sync.WaitGroup
+			for range 16 {
+				readers.Go(func() {
+					for ; !isDone.Load(); readCount.Add(1) {
+						_, err := readObject(t, h.endpoints[1], prefix+"empty", minio.GetObjectOptions{})
+						assert.NotEqual(t, "NoSuchKey", minio.ToErrorResponse(err).Code)
+					}
+				})
+			}
+			require.Eventually(t, func() bool { return readCount.Load() > 50 }, waitTimeout, time.Millisecond)
+			runDuringPause(t, func() {
+				isDone.Store(true)
+				require.NoError(t, putObject(t, h.endpoints[0], prefix+"_COMMIT", nil))
+			})
+			readers.Wait()
+		}
+	})
+
+	t.Run("DeleteBeforeTheEndOfACommit", func(t *testing.T) {
+		for round := range 4 {
+			id := fmt.Sprint("delete-", round)
+			prefix := stagePackage(t, id)
+			result := putInBackground(t, prefix+"_COMMIT", nil)
+			require.Eventually(t, func() bool { return hasVideo(t, id) }, waitTimeout, time.Millisecond)
+			runDuringPause(t, func() {
+				if round%2 == 0 {
+					require.NoError(t, first.DeleteVideo(t.Context(), id))
+				} else {
+					require.NoError(t, h.endpoints[0].RemoveObject(t.Context(), bucket, prefix+"master.m3u8", minio.RemoveObjectOptions{}))
+				}
+				requireObjects(t, h.endpoints[0], prefix, nil)
+			})
+			require.NoError(t, <-result)
+			requireCode(t, "NoSuchKey", putObject(t, h.endpoints[1], prefix+"_COMMIT", nil))
+		}
+	})
+
+	t.Run("PutAndDeleteDuringAPut", func(t *testing.T) {
+		const roundCount = 16
+		content := buildArchive(t)
+		startedAt := time.Now()
+		require.NoError(t, putObject(t, h.endpoints[1], "files/timing.mp4", content))
+		duration := min(time.Since(startedAt), time.Second)
+		for round := range roundCount {
+			id := fmt.Sprint("file-", round)
+			key := "files/" + id + ".mp4"
+			result := putInBackground(t, key, content)
+			time.Sleep(duration * time.Duration(round) / roundCount)
+			runDuringPause(t, func() {
+				require.NoError(t, putObject(t, h.endpoints[0], key, content))
+				require.NoError(t, h.endpoints[0].RemoveObject(t.Context(), bucket, key, minio.RemoveObjectOptions{}))
+			})
+			if <-result == nil {
+				require.Equal(t, hasVideo(t, id), len(listObjects(t, h.endpoints[0], key)) == 1, "whether %s exists, as its video does", key)
+			}
+		}
+	})
+}
