@@ -121,21 +121,14 @@ func (f *fleet) computeReadUnit(operationBytes float64) readUnit {
 	return readUnit{perOperation: (1 - transferFraction) / video.DataFragments, perByte: transferFraction / max(operationBytes, 1) / video.DataFragments}
 }
 
-// sumCacheCapacities returns the bytes that hold only cache, and those that windows use too. A server
-// that does not report its memory is taken to have the mean.
+// sumCacheCapacities returns the bytes that hold only cache, and those that windows use too.
 func (f *fleet) sumCacheCapacities() (cacheOnlyBytes, memoryBytes float64) {
-	reportCount := 0
 	for node := range f.nodes {
-		switch server := &f.nodes[node]; {
-		case !server.Up:
-		case server.Status.MemoryBytes == 0:
-			cacheOnlyBytes += float64(server.Status.CacheBytes)
-		default:
-			cacheOnlyBytes += float64(server.Status.FlashBytes)
-			memoryBytes, reportCount = memoryBytes+float64(server.Status.MemoryBytes), reportCount+1
+		if server := &f.nodes[node]; server.Up && server.Status.MemoryBytes+server.Status.CacheBytes > 0 { // Otherwise it bypasses its flash.
+			cacheOnlyBytes, memoryBytes = cacheOnlyBytes+float64(server.Status.FlashBytes), memoryBytes+float64(server.Status.MemoryBytes)
 		}
 	}
-	return cacheOnlyBytes, memoryBytes * float64(f.upCount) / float64(max(reportCount, 1))
+	return cacheOnlyBytes, memoryBytes
 }
 
 // containsPlacement reports whether all nodes of a placement are valid indexes.

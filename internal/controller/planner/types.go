@@ -58,8 +58,7 @@ type ServerStatus struct {
 	// BackgroundRate is the other operations per second, and UploadRate those of them that are uploads.
 	BackgroundRate, UploadRate float64
 	StoredBytes, FreeBytes     int64
-	// MemoryBytes is for windows and cache together. A node of v0.5.0 reports only CacheBytes: its flash
-	// and the memory that windows leave free.
+	// MemoryBytes is for windows and cache together. CacheBytes is the flash and the memory that windows leave free.
 	MemoryBytes, FlashBytes, CacheBytes int64
 	// UnusedRatio is the blocks that windows read in vain, for each requested one.
 	UnusedRatio float64

@@ -24,9 +24,6 @@ type Window struct {
 	ReaderID uint32
 	// UseCount is the number of times that the reader requests each block. 0 counts as 1.
 	UseCount uint8
-	// IsRequestedAtOnce means that the requests for all blocks follow now, so the server need not hold them.
-	// Only gateways of v0.5.0 set it.
-	IsRequestedAtOnce bool
 	// FollowingLengths has the lengths of the window's blocks after the requested one.
 	FollowingLengths []uint32
 }

@@ -47,7 +47,6 @@ const (
 	flagExtended
 	flagReport
 	flagKeepWindow
-	flagRequestedAtOnce
 )
 
 // The flags of a response.
@@ -79,8 +78,7 @@ func (f *requestFrame) appendTo(output []byte, now time.Time) []byte {
 	}
 	flags := encodeFlag(!f.read.Deadline.IsZero(), flagDeadline) | encodeFlag(f.read.Background, flagBackground) |
 		encodeFlag(f.read.Expedited, flagExpedited) | encodeFlag(f.read.Download, flagDownload) |
-		encodeFlag(f.isExtended, flagExtended) | encodeFlag(f.read.Report, flagReport) | encodeFlag(f.keepsWindow, flagKeepWindow) |
-		encodeFlag(f.read.IsRequestedAtOnce, flagRequestedAtOnce)
+		encodeFlag(f.isExtended, flagExtended) | encodeFlag(f.read.Report, flagReport) | encodeFlag(f.keepsWindow, flagKeepWindow)
 	output = append(output, byte(f.kind), flags, f.read.Key.Fragment, encodeFlag(f.isExtended, f.read.VideoIDLength))
 	output = byteOrder.AppendUint32(output, f.id)
 	output = append(output, f.read.Key.Version[:]...)
@@ -145,7 +143,6 @@ func parseRequestFrame(input []byte, now time.Time) (requestFrame, error) {
 		Expedited:  input[1]&flagExpedited != 0,
 		Download:   input[1]&flagDownload != 0,
 		Report:     input[1]&flagReport != 0,
-		Window:     selection.Window{IsRequestedAtOnce: input[1]&flagRequestedAtOnce != 0},
 	}
 	windowBytes := frame.read.Length
 	if frame.kind == typeQuery {

@@ -10,12 +10,11 @@ import (
 
 // load is the disk operation that reads the blocks of a window. It holds no memory while it is queued.
 type load struct {
-	reader            *Reader
-	operation         diskqueue.Operation
-	source            fragmentstore.Range
-	blocks            []*block
-	waiters           []*Request
-	isRequestedAtOnce bool
+	reader    *Reader
+	operation diskqueue.Operation
+	source    fragmentstore.Range
+	blocks    []*block
+	waiters   []*Request
 	// buffers[i] is the content of blocks[i]. It and err belong to the operation until it completes.
 	buffers []*buffer.Buffer
 	err     error
@@ -23,7 +22,7 @@ type load struct {
 
 func (r *Reader) startLoad(request *Request) (*load, error) {
 	blocks := make([]block, 1+len(request.FollowingLengths))
-	started := &load{reader: r, source: request.Range, blocks: make([]*block, len(blocks)), isRequestedAtOnce: request.IsRequestedAtOnce}
+	started := &load{reader: r, source: request.Range, blocks: make([]*block, len(blocks))}
 	offset, length := request.Offset, request.Length
 	for index := range blocks {
 		if index > 0 {
@@ -63,7 +62,7 @@ func (l *load) reserveBlocks() (count int) {
 	defer l.reader.mutex.Unlock()
 	memory, awaitedCount := &l.reader.memory, max(l.countAwaitedBlocks(), 1)
 	for neededCount := max(l.countNeededBlocks(), 1); count < neededCount; count++ {
-		l.blocks[count].exceedsCapacity = !l.isRequestedAtOnce && !memory.freeBytes(l.blocks[count].length)
+		l.blocks[count].exceedsCapacity = !memory.freeBytes(l.blocks[count].length)
 		if l.blocks[count].exceedsCapacity && count >= awaitedCount {
 			memory.truncatedCount++
 			break

@@ -111,7 +111,7 @@ func (m *memory) addWindow(request *Request, blocks []*block, now time.Time) *wi
 	added := &window{key: request.Key, readerID: request.ReaderID, claims: make([]claim, len(blocks)), claimCount: len(blocks), usedAt: now}
 	added.firstOffset, added.lastOffset = blocks[0].offset, blocks[len(blocks)-1].offset
 	added.useCount = max(int(request.UseCount), 1)
-	added.isPaced = request.Class == diskqueue.Foreground && !request.IsRequestedAtOnce && len(blocks) > 1
+	added.isPaced = request.Class == diskqueue.Foreground && len(blocks) > 1
 	for index, claimed := range blocks {
 		added.claims[index] = claim{block: claimed, useCount: added.useCount}
 		added.blockBytes += claimed.length / len(blocks)
