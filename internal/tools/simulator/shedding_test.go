@@ -27,8 +27,9 @@ func TestAdaptivePlayersHoldTheReserveInBitrate(t *testing.T) {
 	shed, unshed := runAdaptive(t), runAdaptive(t, `cluster: {policy: "full,no-shedding"}`)
 	require.Greater(t, unshed["slow"].Summary.StallRatio, 0.01, "the scenario must exceed the reserve")
 	assert.Less(t, shed["slow"].Summary.StallRatio, 0.01)
-	assert.Less(t, shed["restored"].Summary.BitrateLoss, shed["slow"].Summary.BitrateLoss)
-	assert.Greater(t, shed["full"].Summary.MeanViewers, unshed["full"].Summary.MeanViewers)
+	assert.Less(t, shed["restored"].Summary.BitrateLoss, shed["slow"].Summary.BitrateLoss/2)
+	assert.Less(t, shed["full"].Summary.BitrateLoss, 0.04) // A server is paused, at the admission limit.
+	assert.Greater(t, shed["full"].Summary.MeanViewers, 1.04*unshed["full"].Summary.MeanViewers)
 }
 
 func TestOnlyProvenSheddingLowersTheReserve(t *testing.T) {
