@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +20,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -46,6 +44,7 @@ type period struct {
 // simulation runs the real mirror between two catalogs, in virtual time.
 type simulation struct {
 	*testing.T
+	ids              []string
 	random           *lockedRandom
 	primary, standby *modelSite
 	mirrors          sync.WaitGroup
@@ -114,7 +113,10 @@ func (s *simulation) readPermissions(site *modelSite, id string) permissions {
 			}
 		}
 		if current, err := site.catalog.GetVideoSince(ctx, id, upload.CreatedAt); err == nil && current.Availability.Allows(time.Now()) && (site == s.primary || !upload.CreatedAt.After(current.CreatedAt)) {
-			allowed[fmt.Sprint("link", index, " of video ", current.FirstCreatedAt.UnixNano())] = true
+			// The link of a conflicting version from before the video ends with its replacement, which is no takedown.
+			if site == s.primary || !upload.CreatedAt.Equal(current.CreatedAt) || !current.CreatedAt.Before(current.FirstCreatedAt) {
+				allowed[fmt.Sprint("link", index, " of video ", current.FirstCreatedAt.UnixNano())] = true
+			}
 		}
 	}
 	return allowed
@@ -122,8 +124,11 @@ func (s *simulation) readPermissions(site *modelSite, id string) permissions {
 
 // hasKnown reports whether state has a sibling of version, or the record of its removal.
 func hasKnown(state *catalog.VideoState, version video.Version) bool {
-	return slices.ContainsFunc(state.Versions, func(stored *catalog.VersionState) bool { return stored.Version.IsSibling(version) }) ||
-		slices.ContainsFunc(slices.Collect(maps.Keys(state.RemovalOrders)), version.IsSibling)
+	return hasSibling(state, version) || slices.ContainsFunc(slices.Collect(maps.Keys(state.RemovalOrders)), version.IsSibling)
+}
+
+func hasSibling(state *catalog.VideoState, version video.Version) bool {
+	return slices.ContainsFunc(state.Versions, func(stored *catalog.VersionState) bool { return stored.Version.IsSibling(version) })
 }
 
 // describeVideo returns all that must be equal on both sites once the mirror has caught up.
@@ -135,7 +140,7 @@ func (s *simulation) describeVideo(site *modelSite, id string) string {
 	require.NoError(s, err)
 	files, err := site.catalog.GetServedFiles(s.Context(), current.Reference())
 	require.NoError(s, err)
-	description := fmt.Sprintf("v%d %+v %t %t links", s.findUpload(&current.Record), current.Availability, files.Contains(filePaths[0]), files.Contains(filePaths[1]))
+	description := fmt.Sprintf("v%d IsWithdrawn:%t %t %t links", s.findUpload(&current.Record), current.Availability.IsWithdrawn, files.Contains(filePaths[0]), files.Contains(filePaths[1]))
 	for index, upload := range s.uploads[id] {
 		if _, err := site.catalog.GetVideoSince(s.Context(), id, upload.CreatedAt); err == nil && !upload.CreatedAt.After(current.CreatedAt) {
 			description += fmt.Sprint(" ", index)
@@ -153,9 +158,11 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 	ctx, store, kind := catalog.WithActor(s.Context(), video.Actor{TokenName: "client"}), site.catalog, kinds[s.random.drawIndex(len(kinds))]
 	_, retained, err := store.ListVersions(ctx, id)
 	require.NoError(s, err)
-	if retained = append(retained, *catalogtest.NewRecord(id, 1)); len(retained) > 1 {
-		retained[0] = retained[s.random.drawIndex(len(retained)-1)]
+	slices.SortFunc(retained, func(a, b video.Record) int { return s.findUpload(&a) - s.findUpload(&b) }) // Versions are random.
+	if draw := s.random.drawIndex(1 << 30); len(retained) > 0 {
+		retained[0] = retained[draw%len(retained)]
 	}
+	retained = append(retained, *catalogtest.NewRecord(id, 1))
 	filePath := filePaths[s.random.drawIndex(len(filePaths))]
 	switch kind {
 	case "upload":
@@ -177,6 +184,7 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 		_, _, err = store.RollBack(ctx, retained[0].Reference(), video.Precondition{}, retention)
 	case "purge":
 		_, err = store.PurgeRetainedVersions(ctx, id, new(retained[0].GetPublicVersion()), video.Precondition{})
+		kind += fmt.Sprint(" v", s.findUpload(&retained[0]))
 	case "withdraw", "release":
 		_, err = store.EditAvailability(ctx, id, video.Precondition{}, func(availability *video.Availability) error {
 			availability.IsWithdrawn = kind == "withdraw"
@@ -208,7 +216,7 @@ var allWrites = strings.Fields("upload upload upload delete undelete rollback pu
 // runWrites checks after each write what the standby serves, and sometimes that an awaited upload has arrived.
 func (s *simulation) runWrites(count int, processCount uint64) {
 	for range count {
-		id := videoIDs[s.random.drawIndex(len(videoIDs))]
+		id := s.ids[s.random.drawIndex(len(s.ids))]
 		kind, err := s.writeRandomly(s.primary, id, allWrites...)
 		require.NoError(s, err)
 		s.recordPermissions(id)
@@ -242,7 +250,7 @@ func (s *simulation) checkStandby() {
 	site, err := s.standby.local.GetSite(s.Context(), true)
 	require.NoError(s, err)
 	currentAt := site.ServesUntil.Add(-DefaultLease)
-	for _, id := range videoIDs {
+	for _, id := range s.ids {
 		for name := range s.readPermissions(s.standby, id) {
 			wasAllowed := slices.ContainsFunc(s.timelines[id], func(past *period) bool {
 				return past.permissions[name] && (past.endedAt.IsZero() || !past.endedAt.Before(currentAt))
@@ -264,7 +272,7 @@ func (s *simulation) waitUntilCaughtUp() {
 		}
 		require.Less(s, time.Since(startedAt), 5*time.Minute, "the mirror has not caught up: %+v", site)
 	}
-	for _, id := range videoIDs {
+	for _, id := range s.ids {
 		require.Equal(s, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
 	}
 }
@@ -273,47 +281,20 @@ func (s *simulation) waitUntilCaughtUp() {
 func (s *simulation) failOver(processCount uint64) {
 	former, promoted := s.primary, s.standby
 	promoted.isCut.Store(true)
-	site, err := promoted.local.GetSite(s.Context(), false)
-	require.NoError(s, err)
-	_, err = promoted.local.PromoteSite(s.Context(), site.Revision)
-	require.NoError(s, err)
-	s.logStep("%s is promoted", promoted.clusterID)
-	writes := map[*modelSite]map[string][]string{former: {}, promoted: {}}
-	for idCount, count := 1+s.random.drawIndex(len(videoIDs)), 0; count < 10; count++ {
-		writer, id := []*modelSite{former, promoted}[s.random.drawIndex(2)], videoIDs[s.random.drawIndex(idCount)]
+	partition := s.promoteStandby()
+	for idCount, count := 1+s.random.drawIndex(len(s.ids)), 0; count < 10; count++ {
+		writer, id := []*modelSite{former, promoted}[s.random.drawIndex(2)], s.ids[s.random.drawIndex(idCount)]
 		time.Sleep(time.Millisecond + s.random.drawDuration(3*time.Second))
-		kind, err := s.writeRandomly(writer, id, allWrites...)
-		require.NoError(s, err)
-		if kind != "" {
-			writes[writer][id] = append(writes[writer][id], kind)
-		}
+		partition.write(writer, id, allWrites...)
 	}
-	before, currents := map[*modelSite]map[string]string{former: {}, promoted: {}}, []*video.Placement{}
-	for writer, descriptions := range before {
-		for _, id := range videoIDs {
-			if descriptions[id] = s.describeVideo(writer, id); descriptions[id] != "absent" {
-				current, _ := writer.catalog.GetVideo(s.Context(), id)
-				currents = append(currents, current)
-			}
-		}
-	}
-	var purged []video.Reference
-	for _, writer := range []*modelSite{former, promoted} {
-		for _, id := range videoIDs {
-			state, err := writer.catalog.GetVideoState(s.Context(), id)
-			require.NoError(s, err)
-			for version := range state.RemovalOrders {
-				purged = append(purged, video.Reference{ID: id, Version: version})
-			}
-		}
-	}
+	partition.recordStates()
 	promoted.isCut.Store(false)
 	s.mirrors.Wait()
 	time.Sleep(25 * time.Second) // The delayed requests arrive.
-	_, err = s.writeRandomly(former, videoIDs[0], "upload")
+	_, err := s.writeRandomly(former, s.ids[0], "upload")
 	require.ErrorIs(s, err, catalog.ErrStandby)
-	for _, id := range videoIDs {
-		require.Equal(s, before[promoted][id], s.describeVideo(promoted, id), "the old mirror has changed video %s", id)
+	for _, id := range s.ids {
+		require.Equal(s, partition.descriptions[promoted][id], s.describeVideo(promoted, id), "the old mirror has changed video %s", id)
 	}
 
 	s.primary, s.standby = promoted, former
@@ -321,58 +302,25 @@ func (s *simulation) failOver(processCount uint64) {
 	time.Sleep(s.random.drawDuration(3 * time.Second))
 	s.startMirrors(processCount)
 	s.waitUntilCaughtUp()
-	for _, id := range videoIDs {
-		s.checkMerge(id, site.Time, before[former][id], before[promoted][id], writes[former][id], writes[promoted][id])
+	partition.checkFailback()
+	for _, id := range s.ids {
 		s.timelines[id] = nil
 		s.recordPermissions(id)
 	}
-	for _, reference := range purged {
-		if placement, err := promoted.catalog.GetVersion(s.Context(), reference); err == nil {
-			require.False(s, placement.Availability.Allows(time.Now()), "the merge has undone the purge of v%d of video %s", s.findUpload(&placement.Record), reference.ID)
-		}
-	}
-	for _, current := range currents {
-		isStored := slices.ContainsFunc([]*modelSite{former, promoted}, func(site *modelSite) bool {
-			state, err := site.catalog.GetVideoState(s.Context(), current.ID)
-			require.NoError(s, err)
-			return hasKnown(state, current.Version)
-		})
-		require.True(s, isStored, "neither site has v%d of video %s", s.findUpload(&current.Record), current.ID)
+}
+
+// newSimulation gives the clients a random source of their own, so that the order of the mirror's goroutines does not change their writes.
+func newSimulation(t *testing.T, seed uint64, ids []string) *simulation {
+	return &simulation{
+		T: t, ids: ids, random: newLockedRandom(seed, 0), stopMirrors: func() {}, uploads: map[string][]*video.Record{}, timelines: map[string][]*period{},
+		primary: startModelSite(t, "first", 2, newLockedRandom(seed, 1)), standby: startModelSite(t, "second", 1, newLockedRandom(seed, 2)),
 	}
 }
 
-// checkMerge takes the descriptions of a video before the failback, and the writes since the promotion.
-func (s *simulation) checkMerge(id string, promotedAt time.Time, former, promoted string, formerWrites, promotedWrites []string) {
-	merged := s.describeVideo(s.primary, id)
-	if len(promotedWrites) == 0 {
-		require.Equal(s, former, merged, "only the former primary has written video %s", id)
-	}
-	for _, writes := range [][]string{formerWrites, promotedWrites} {
-		if len(writes) == 0 || merged == "absent" {
-			continue
-		} else if filePath, isHide := strings.CutPrefix(writes[len(writes)-1], "hide "); isHide {
-			for name, isAllowed := range s.readPermissions(s.primary, id) {
-				require.False(s, isAllowed && strings.HasSuffix(name, filePath), "the merge has undone the hide of %s of video %s", name, id)
-			}
-		}
-	}
-	switch lastWrite := append([]string{""}, promotedWrites...)[len(promotedWrites)]; {
-	case lastWrite == "upload":
-		require.Equal(s, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)
-	case lastWrite == "withdraw", (lastWrite == "delete" || lastWrite == "repeated delete") && !slices.Contains(formerWrites, "upload"):
-		require.NotContains(s, merged, "IsWithdrawn:false", "the merge has undone the new primary's takedown of video %s", id)
-	}
-	// The version that was mirrored last must not outlast its delete, whatever the former primary has uploaded since.
-	if slices.Contains(formerWrites, "delete") && !slices.Contains(formerWrites, "undelete") && !slices.Contains(promotedWrites, "undelete") && merged != "absent" {
-		current, err := s.primary.catalog.GetVideo(s.Context(), id)
-		require.NoError(s, err)
-		require.True(s, current.CreatedAt.After(promotedAt) || !current.Availability.Allows(time.Now()), "the merge has undone the former primary's delete of video %s", id)
-	}
-	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })
-	if isChanged && strings.Fields(former)[0] != strings.Fields(merged)[0] && (former != "absent" || !slices.Contains(promotedWrites, "upload")) {
-		page, err := s.primary.catalog.ListChanges(s.Context(), "", changelog.Filter{ID: id, Since: promotedAt, Operations: []videostate.Operation{videostate.OperationConflict}}, 1)
-		require.NoError(s, err)
-		require.NotEmpty(s, page.Changes, "the merge has dropped a write of video %s without a report", id)
+func (s *simulation) stop() {
+	s.stopMirrors()
+	if s.mirrors.Wait(); s.Failed() {
+		s.Log(strings.Join(s.trace, "\n"))
 	}
 }
 
@@ -381,18 +329,9 @@ func TestSeededSchedulesWithFailovers(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				random, processCount := &lockedRandom{source: rand.New(rand.NewPCG(seed, 0))}, 1+seed%2
-				s := &simulation{
-					T: t, random: random, primary: startModelSite(t, "first", 2, random), standby: startModelSite(t, "second", 1, random), stopMirrors: func() {},
-					maxPendingCount: int(seed / 2 % 2),
-					uploads:         map[string][]*video.Record{}, timelines: map[string][]*period{},
-				}
-				defer func() {
-					s.stopMirrors()
-					if s.mirrors.Wait(); t.Failed() {
-						t.Log(strings.Join(s.trace, "\n"))
-					}
-				}()
+				s, processCount := newSimulation(t, seed, videoIDs), 1+seed%2
+				defer s.stop()
+				s.maxPendingCount = int(seed / 2 % 2)
 				s.runWrites(8, processCount)
 				s.startMirrors(processCount)
 				s.waitUntilCaughtUp()

@@ -40,6 +40,10 @@ type lockedRandom struct {
 	source *rand.Rand
 }
 
+func newLockedRandom(seed, stream uint64) *lockedRandom {
+	return &lockedRandom{source: rand.New(rand.NewPCG(seed, stream))}
+}
+
 func (r *lockedRandom) drawIndex(count int) int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -214,9 +218,8 @@ func (s *modelSite) receiveRecord(writer http.ResponseWriter, request *http.Requ
 	} else if err := decodeChecked(encoded, "record", &source); err != nil {
 		return err
 	}
-	sibling := catalogtest.NewRecord(source.ID, 1)
-	sibling.Version, sibling.Origin, sibling.CreatedAt, sibling.FragmentBytes = source.Version.NewSibling(), source.GetPublicVersion(), time.Time{}, source.FragmentBytes
-	if err := s.catalog.BeginUpload(request.Context(), sibling.Reference(), sibling.Homes[:]); err != nil {
+	sibling, err := s.beginCopy(request.Context(), &source)
+	if err != nil {
 		return err
 	}
 	result, _, err := s.applySnapshot(request.Context(), &list, 0, sibling)
@@ -224,4 +227,10 @@ func (s *modelSite) receiveRecord(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, result)
+}
+
+func (s *modelSite) beginCopy(ctx context.Context, source *video.Record) (*video.Record, error) {
+	sibling := catalogtest.NewRecord(source.ID, 1)
+	sibling.Version, sibling.Origin, sibling.CreatedAt, sibling.FragmentBytes = source.Version.NewSibling(), source.GetPublicVersion(), time.Time{}, source.FragmentBytes
+	return sibling, s.catalog.BeginUpload(ctx, sibling.Reference(), sibling.Homes[:])
 }

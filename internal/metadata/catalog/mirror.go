@@ -131,7 +131,7 @@ func (s *VideoState) newSnapshot() *videostate.Snapshot {
 				snapshot.Deleter = video.Actor{}
 			}
 		}
-		snapshot.Versions = append(snapshot.Versions, videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder})
+		snapshot.Versions = append(snapshot.Versions, videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt})
 	}
 	return snapshot
 }
@@ -326,11 +326,40 @@ func (m *mirroring) addCopy(ctx context.Context, next *change, state *storedStat
 	return err
 }
 
+// prepareHidesOfAbsentVideo keeps an undelete or the next upload from publishing a file that the source has hidden.
+// It removes no entry, because the patterns of the trash cannot be edited.
+func (m *mirroring) prepareHidesOfAbsentVideo(ctx context.Context) (*change, error) {
+	if len(m.Source.DenyList.Entries) == 0 || !m.IsMerge && m.Source.Current != nil {
+		return nil, nil
+	}
+	var list video.DenyList
+	key := formatDenyListKey(m.id)
+	revision, err := m.shard.ReadValue(ctx, key, &list)
+	if err != nil {
+		return nil, err
+	}
+	guard, site, err := m.prepareGuard(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target, err := m.resolveTarget(ctx, site)
+	if err != nil || target.Current != nil {
+		return nil, err
+	} else if isChanged, _ := videostate.AddHides(&list, &target.DenyList); !isChanged {
+		return nil, nil
+	}
+	list.IsIncomplete = list.IsIncomplete || list.Sequence == 0 && target.DenyList.IsIncomplete
+	next := m.replaceDenyList(m.id, &list, getHistory(ctx).incarnation, nil, false)
+	next.conditions = []clientv3.Cmp{kv.HasRevision(key, revision), kv.HasRevision(schema.CurrentPrefix+m.id, 0)}
+	next.changes = []videostate.Change{videostate.NewChange(m.id, videostate.OperationPublicFiles, nil, getActor(ctx), m.Now())}
+	return m.addGuard(ctx, next, guard), nil
+}
+
 // prepareFileStep copies the deny list and the patterns of all versions in one transaction.
 func (m *mirroring) prepareFileStep(ctx context.Context) (*change, error) {
 	files, conditions, err := m.readFileEdit(ctx, m.id, video.Precondition{})
 	if errors.Is(err, kv.ErrNotFound) {
-		return nil, nil
+		return m.prepareHidesOfAbsentVideo(ctx)
 	} else if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,9 @@ import (
 // maxCommitDelay bounds how far the order of a write may precede its entry in the change log.
 const maxCommitDelay = 15 * time.Second
 
-// mergedAddress marks a delete that a merge has applied, unlike one of a client.
-const mergedAddress = "former primary"
+// These addresses mark a delete that a merge has applied, unlike one of a client. After conflictAddress, the
+// restrictions of the deleted video pass to the former primary's next one.
+const mergedAddress, conflictAddress = "former primary", "former primary, in a conflict"
 
 // getOrder returns the order of the last write of the ID, apart from its files.
 func (s *Snapshot) getOrder() uint64 {
@@ -40,6 +41,7 @@ func Merge(local, former *Snapshot, site video.Site) (merged *Snapshot, conflict
 		m.mirroredOrder = schema.EncodeTime(site.MirroredUntil.Add(-maxCommitDelay))
 	}
 	m.mergeVersions()
+	m.mergeRestrictions()
 	m.mergePatterns()
 	m.mergeDenyLists()
 	return &m.merged, m.conflicts
@@ -52,20 +54,24 @@ func (m *merger) addConflict(format string, arguments ...any) {
 func (m *merger) mergeVersions() {
 	ours, theirs := m.local.Current, m.former.Current
 	isUnknown := theirs != nil && m.local.FindVersion(theirs.Version) == nil && !m.local.HasRemoved(theirs.Version)
-	switch hasWritten := m.former.getOrder() > 0 && m.former.getOrder() >= m.mirroredOrder; {
-	case !hasWritten && !isUnknown:
+	switch {
+	case !m.hasFormerWritten() && !isUnknown:
 	case theirs != nil && m.local.HasRemoved(theirs.Version):
 		m.addConflict("the former primary has version %s, which was destroyed here", theirs.GetPublicVersion())
 		if ours != nil && m.hasTakenDown(ours) {
 			m.adoptRestricted(*ours, video.Availability{IsWithdrawn: true})
 		}
-	case m.local.getOrder() < m.promotionOrder, ours == nil && isUnknown && schema.EncodeTime(theirs.FirstCreatedAt) > m.local.DeletionOrder:
+	case m.local.getOrder() < m.promotionOrder, ours == nil && theirs != nil && m.local.Deleter.Address == mergedAddress:
 		m.adoptState(theirs)
-	case ours == nil && isUnknown && m.local.Deleter.Address == mergedAddress:
+	case ours == nil && theirs != nil && m.local.Deleter.Address == conflictAddress:
 		m.adoptRestricted(*theirs, m.local.DeletedAvailability) // An earlier step has applied the delete that preceded it.
 		m.addConflict("the former primary has deleted the video, and its next one is current, with the restrictions of both")
+	case ours == nil && isUnknown && schema.EncodeTime(theirs.FirstCreatedAt) > m.local.DeletionOrder:
+		m.adoptState(theirs)
 	case ours == nil && isUnknown:
 		m.addConflict("the former primary has version %s of a video that was deleted here; its trash keeps it", theirs.GetPublicVersion())
+	case ours == nil && theirs != nil:
+		m.addConflict("the former primary may have changed a video that was deleted here; it stays in the trash")
 	case ours == nil:
 	case theirs != nil && m.hasTakenDown(ours):
 		m.adoptRestricted(*theirs, ours.Availability)
@@ -74,11 +80,11 @@ func (m *merger) mergeVersions() {
 		m.adoptState(nil)
 		m.addConflict("the former primary has deleted a video that was changed here; it is in the trash")
 	case theirs == nil:
-		if m.former.DeletionOrder > m.local.DeletionOrder && m.former.DeletionOrder > schema.EncodeTime(ours.FirstCreatedAt) {
+		if m.former.DeletionOrder >= min(m.local.DeletionOrder+1, m.promotionOrder) && m.former.DeletionOrder > schema.EncodeTime(ours.FirstCreatedAt) {
 			m.addConflict("the former primary has deleted a video that was replaced or undeleted here; it stays")
 		}
 	default:
-		m.mergeLiveVersions(*ours, theirs, isUnknown, hasWritten)
+		m.mergeLiveVersions(ours, theirs, isUnknown)
 	}
 }
 
@@ -90,6 +96,7 @@ func (m *merger) adoptState(current *video.Record) {
 func (m *merger) adoptRestricted(current video.Record, availability video.Availability) {
 	current.Availability = current.Availability.Intersect(availability)
 	m.adoptState(&current)
+	m.merged.Deleter.Address = conflictAddress
 }
 
 // hasTakenDown reports whether a purge or a delete of the former primary that was not mirrored covers the bytes of ours.
@@ -99,17 +106,35 @@ func (m *merger) hasTakenDown(ours *video.Record) bool {
 		isDeleted && m.former.DeletionOrder > m.local.DeletionOrder && schema.EncodeTime(ours.CreatedAt) < min(m.promotionOrder, m.former.DeletionOrder)
 }
 
-func (m *merger) mergeLiveVersions(ours video.Record, theirs *video.Record, isUnknown, hasWritten bool) {
+func (m *merger) mergeLiveVersions(ours, theirs *video.Record, isUnknown bool) {
 	if isUnknown {
 		m.merged.Conflicting = theirs
 		m.addConflict("both sites have written; version %s of the former primary is retained", theirs.GetPublicVersion())
 	} else if !ours.Version.IsSibling(theirs.Version) && video.IsLaterCommit(theirs.GetCommitOrder(), schema.EncodeTime(theirs.CreatedAt)) {
 		m.addConflict("both sites may have written; the former primary had version %s", theirs.GetPublicVersion())
 	}
-	if hasWritten && ours.FirstCreatedAt.Equal(theirs.FirstCreatedAt) && theirs.Availability.Restricts(ours.Availability) {
-		ours.Availability, m.merged.Current = ours.Availability.Intersect(theirs.Availability), &ours
+}
+
+// mergeRestrictions applies the former primary's to the version that mergeVersions has selected, whichever that is.
+func (m *merger) mergeRestrictions() {
+	if m.merged.Current == nil {
+		return
+	}
+	current, theirs := *m.merged.Current, m.former.Current
+	if theirs != nil && m.hasFormerWritten() && current.FirstCreatedAt.Equal(theirs.FirstCreatedAt) && theirs.Availability.Restricts(current.Availability) {
+		current.Availability = current.Availability.Intersect(theirs.Availability)
 		m.addConflict("both sites may have changed the availability; the restrictions of both apply")
 	}
+	if m.former.HasPurged(&current) && !current.Availability.IsWithdrawn { // Its bytes stay, because the removal may be an expiry.
+		current.Availability.IsWithdrawn = true
+		m.addConflict("the former primary has purged or expired version %s, which is current here; the video is withdrawn", current.GetPublicVersion())
+	}
+	m.merged.Current = &current
+}
+
+// hasFormerWritten ignores purges and the rules of files.
+func (m *merger) hasFormerWritten() bool {
+	return m.former.getOrder() > 0 && m.former.getOrder() >= m.mirroredOrder
 }
 
 func (m *merger) mergePatterns() {
@@ -145,18 +170,27 @@ func (m *merger) mergeDenyLists() {
 	} else if hasChanged && theirs.ChangeOrder < m.mirroredOrder {
 		return
 	}
+	if isChanged, isFull := AddHides(ours, theirs); isFull {
+		m.addConflict("the hidden files of both sites exceed the limit of one list; all files are hidden")
+	} else if isChanged && hasChanged {
+		m.addConflict("both sites may have changed the hidden files; the hides of both apply")
+	}
+}
+
+// AddHides makes list hide all files that other does. If that exceeds its limits, it hides every file.
+func AddHides(list, other *video.DenyList) (isChanged, isFull bool) {
 	var patterns []string
-	for _, entry := range theirs.Entries {
-		if !slices.ContainsFunc(ours.Entries, func(other video.DenyEntry) bool {
-			return other.Pattern == entry.Pattern && !slices.ContainsFunc(other.Exceptions, func(exception string) bool { return !slices.Contains(entry.Exceptions, exception) })
+	for _, entry := range other.Entries {
+		if !slices.ContainsFunc(list.Entries, func(stored video.DenyEntry) bool {
+			return stored.Pattern == "*" && len(stored.Exceptions) == 0 ||
+				stored.Pattern == entry.Pattern && !slices.ContainsFunc(stored.Exceptions, func(exception string) bool { return !slices.Contains(entry.Exceptions, exception) })
 		}) {
 			patterns = append(patterns, entry.Pattern)
 		}
 	}
-	if len(patterns) > 0 && ours.Hide(patterns, true) != nil {
-		ours.Entries = []video.DenyEntry{{Pattern: "*"}}
-		m.addConflict("the hidden files of both sites exceed the limit of one list; all files are hidden")
-	} else if len(patterns) > 0 && hasChanged {
-		m.addConflict("both sites may have changed the hidden files; the hides of both apply")
+	previous := *list
+	if len(patterns) > 0 && list.Hide(patterns, true) != nil {
+		list.Entries, isFull = []video.DenyEntry{{Pattern: "*"}}, true
 	}
+	return !list.HasSameContent(&previous), isFull
 }

@@ -35,6 +35,8 @@ type SnapshotVersion struct {
 	Version      video.Version `cbor:"1,keyasint"`
 	Patterns     []string      `cbor:"2,keyasint,omitempty"`
 	PatternOrder int64         `cbor:"3,keyasint,omitempty"`
+	// FirstCreatedAt identifies its video among those that have had the ID.
+	FirstCreatedAt time.Time `cbor:"4,keyasint,omitzero"`
 }
 
 // FindVersion returns the sibling of version, or nil.
@@ -48,6 +50,11 @@ func (s *Snapshot) FindVersion(version video.Version) *SnapshotVersion {
 // HasRemoved reports whether the sender has destroyed its sibling of version.
 func (s *Snapshot) HasRemoved(version video.Version) bool {
 	return s.FindVersion(version) == nil && slices.ContainsFunc(s.Removed, version.IsSibling)
+}
+
+// HasPurged reports whether the sender has destroyed its sibling of record, but has other versions of that video.
+func (s *Snapshot) HasPurged(record *video.Record) bool {
+	return s.HasRemoved(record.Version) && slices.ContainsFunc(s.Versions, func(other SnapshotVersion) bool { return other.FirstCreatedAt.Equal(record.FirstCreatedAt) })
 }
 
 // HasFileRules reports whether any file is public or hidden.
@@ -159,6 +166,8 @@ func (s *State) ListPurged(source *Snapshot) []*video.Record {
 		switch {
 		case !source.HasRemoved(record.Version):
 			return true
+		case !record.Deletion.IsZero() && !record.Availability.IsWithdrawn && source.HasPurged(record): // An undelete would publish it.
+			return false
 		case !record.Deletion.IsZero():
 			return source.Current == nil || !source.Current.FirstCreatedAt.Equal(record.FirstCreatedAt)
 		case s.Current != nil && !s.IsTrashed(record):

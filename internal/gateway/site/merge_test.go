@@ -1,0 +1,159 @@
+package site
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+var historyCount = flag.Int("histories", 100, "the number of seeded histories of one video")
+
+// sendSnapshot is one step of a mirror. It copies the missing versions if copiesBytes.
+func (s *simulation) sendSnapshot(sender, receiver *modelSite, isMerge, copiesBytes bool) {
+	ctx := s.Context()
+	state, err := receiver.catalog.GetSite(ctx)
+	require.NoError(s, err)
+	request := catalog.MirrorRequest{IsMerge: isMerge, RetainFor: retention}
+	request.Ticket, err = receiver.catalog.IssueMirrorTicket(ctx, state)
+	require.NoError(s, err)
+	snapshots, err := sender.catalog.GetSnapshots(ctx, s.ids)
+	require.NoError(s, err)
+	request.Source = snapshots[0]
+	for copyCount := 0; ; copyCount++ {
+		result, err := receiver.catalog.ApplySnapshot(ctx, request)
+		require.NoError(s, err)
+		s.logStep("mirror to %s: %s; %v", receiver.clusterID, s.describeVideo(receiver, s.ids[0]), result.Conflicts)
+		if result.Missing == nil || !copiesBytes {
+			return
+		}
+		require.Less(s, copyCount, 2, "the mirror does not converge")
+		_, err = sender.catalog.GetVersion(ctx, video.Reference{ID: s.ids[0], Version: result.Missing.Version})
+		require.NoError(s, err, "the sender lacks the missing version")
+		request.Copy, err = receiver.beginCopy(ctx, result.Missing)
+		require.NoError(s, err)
+	}
+}
+
+func (s *simulation) demoteSite(site *modelSite, update api.StandbyUpdate) {
+	state, err := site.local.GetSite(s.Context(), false)
+	require.NoError(s, err)
+	update.Revision, update.PrimaryID = state.Revision, s.primary.clusterID
+	_, err = site.local.DemoteSite(s.Context(), update)
+	require.NoError(s, err)
+}
+
+// mirrorVideo stores the checkpoint too, from which a promotion tells the mirrored writes.
+func (s *simulation) mirrorVideo(copiesBytes bool) {
+	state, err := s.standby.catalog.GetSite(s.Context())
+	require.NoError(s, err)
+	s.sendSnapshot(s.primary, s.standby, false, copiesBytes)
+	require.NoError(s, s.standby.local.PutMirrorProgress(s.Context(), &api.MirrorProgress{
+		SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: time.Now(),
+	}))
+	if copiesBytes {
+		require.Equal(s, s.describeVideo(s.primary, s.ids[0]), s.describeVideo(s.standby, s.ids[0]))
+	}
+}
+
+// runHistory takes steps that are separated by commas: a write of the primary, `mirror`, `mirror-settings`, `wait`,
+// `promote`, then writes after `former` or `promoted`, and `failback`. It runs one step at a time, so it is deterministic.
+func (s *simulation) runHistory(history string) {
+	s.logStep("%s", history)
+	s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
+	var partition *partition
+	for step := range strings.SplitSeq(history, ", ") {
+		time.Sleep(time.Second)
+		switch name, kind, _ := strings.Cut(step, " "); name {
+		case "mirror", "mirror-settings":
+			s.mirrorVideo(name == "mirror")
+		case "wait":
+			time.Sleep(time.Minute)
+		case "promote":
+			partition = s.promoteStandby()
+		case "former":
+			partition.write(s.primary, s.ids[0], kind)
+		case "promoted":
+			partition.write(s.standby, s.ids[0], kind)
+		case "failback":
+			partition.recordStates()
+			s.primary, s.standby = s.standby, s.primary
+			s.demoteSite(s.standby, api.StandbyUpdate{})
+			s.sendSnapshot(s.standby, s.primary, true, true)
+			s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
+			s.mirrorVideo(true)
+			partition.checkFailback()
+		default:
+			_, err := s.writeRandomly(s.primary, s.ids[0], name)
+			require.NoError(s, err)
+		}
+	}
+}
+
+func (s *simulation) generateHistory() string {
+	var steps []string
+	addSteps := func(maxCount int, prefixes []string, choices ...string) {
+		for range s.random.drawIndex(maxCount + 1) {
+			steps = append(steps, prefixes[s.random.drawIndex(len(prefixes))]+choices[s.random.drawIndex(len(choices))])
+		}
+	}
+	for range 2 {
+		for range 2 {
+			addSteps(3, []string{""}, allWrites...)
+			addSteps(3, []string{""}, "mirror", "mirror-settings", "wait", "wait")
+		}
+		steps = append(steps, "promote")
+		addSteps(8, []string{"former ", "promoted "}, allWrites...)
+		steps = append(steps, "failback")
+	}
+	return "upload, mirror, " + strings.Join(steps, ", ")
+}
+
+func testHistory(t *testing.T, seed uint64, getHistory func(*simulation) string) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, seed, videoIDs[:1])
+		defer s.stop()
+		s.runHistory(getHistory(s))
+	})
+}
+
+func TestSeededHistoriesOfOneVideo(t *testing.T) {
+	for seed := range uint64(*historyCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { testHistory(t, seed, (*simulation).generateHistory) })
+	}
+}
+
+func TestUndeleteAfterAFailbackKeepsTakedowns(t *testing.T) {
+	for _, takedown := range []string{"former hide", "former upload, former purge"} {
+		t.Run(takedown, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSimulation(t, 0, videoIDs[:1])
+				defer s.stop()
+				s.runHistory("upload, publish, publish, publish, mirror, promote, promoted delete, " + takedown + ", failback, undelete")
+				allowed := s.readPermissions(s.primary, s.ids[0])
+				require.False(t, allowed["v0/1.jpg"] && allowed["v0/2.jpg"], "%v", allowed)
+			})
+		})
+	}
+}
+
+func TestFailbackKeepsTakedowns(t *testing.T) {
+	for name, history := range map[string]string{
+		"rollback to a purged version":    "upload, mirror, upload, wait, mirror, promote, promoted rollback, former purge, failback",
+		"undelete of a purged version":    "upload, mirror, promote, former upload, former purge, former delete, promoted delete, promoted undelete, failback",
+		"withdrawal of a purged version":  "upload, mirror, promote, former withdraw, promoted upload, promoted purge, failback",
+		"withdrawal before another video": "upload, mirror, promote, promoted withdraw, former delete, former upload, failback",
+		"publication of a purged version": "upload, mirror, upload, purge, delete, wait, mirror, promote, promoted undelete, promoted release, failback",
+	} {
+		t.Run(name, func(t *testing.T) { testHistory(t, 0, func(*simulation) string { return history }) })
+	}
+}
