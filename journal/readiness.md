@@ -28,3 +28,16 @@ The interval now has 8 steps, whose delays add up. That case also showed that a 
 ## Result
 
 `TestCutOffGatewayIsUnready`, one run on busy cores: unready 2.5 s after the loss of all incoming packets, 2.0 s after that of the storage nodes', and 3.1 s after that of the members'.
+
+## A starved gateway
+
+A gateway that ran for 20 ms of every 2 s finished none of its requests, and each viewer waited for its timeout of 10 s. Its comparison took 10 s too, because it needs as many wake-ups as a request.
+
+| `outage-slow-gateway.yaml`, seed 1 | Stalled viewers of about 440 | Timeouts |
+| --- | --- | --- |
+| Before | 11 | 146 |
+| Abort playback requests once unready | 5 | 2 |
+| **Abort them from the second late wake-up, until a comparison finds no better gateway** | 0 | 0 |
+
+- The connection is closed without a response. nginx then tries another gateway, but passes a 503 on, and a player counts a start's 503 as a refusal.
+- If all gateways starve together, each aborts requests during its first comparison, about as long as one request would take. Readiness still waits for the comparison, so no balancer ejects them all.

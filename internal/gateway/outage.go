@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/fallback"
 	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/gateway/readiness"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -31,6 +32,8 @@ type outageState struct {
 	prover    markerquorum.Prover
 	fallback  *fallback.Reader
 	readiness *readiness.Monitor
+	// playbackAborter is enabled while the process is starved of CPU time.
+	playbackAborter response.Aborter
 }
 
 // prepareOutages must precede every read of the catalog.

@@ -90,6 +90,11 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 			return probeProcedure.Call(ctx, g.node.Client, address, request)
 		},
 		IsHostReachable: isHostReachable,
+		OnStarvation: func(isStarved bool) {
+			if g.outage.playbackAborter.SetEnabled(isStarved); isStarved {
+				g.node.Logger.Warn("gateway lacks CPU time, and aborts playback requests so that others take them")
+			}
+		},
 		OnChange: func(fault readiness.Fault) {
 			g.node.Ready.Store(fault == "")
 			g.playback.IsUnready.Store(fault != "")

@@ -73,7 +73,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	})
 	apiHandler := crossOrigin.Handler(restHandler)
 	otherHandler := crossOrigin.Handler(mux)
-	playbackHandler := g.addRebuildGate(g.rest.Site.AddLeaseGate(g.responder.Adapt(g.servePlayback)))
+	playbackHandler := g.outage.playbackAborter.Wrap(g.addRebuildGate(g.rest.Site.AddLeaseGate(g.responder.Adapt(g.servePlayback))))
 	return g.addOutageHandling(addUploadSlash(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {

@@ -32,8 +32,8 @@ func (s *Server) FillReport(report *control.GatewayReport) {
 	report.Demand, counters.Viewers = s.demand.TakeReport(), s.countViewers()
 	report.Demand.Shedding = s.shedder.TakeReport()
 	report.Demand.CacheBytes = s.Cache.GetCapacity()
-	// Near its limit on open files, the gateway itself closes idle connections.
-	if exitCount := s.report.exits.TakeCount(time.Now()); !s.lacksDescriptors.Load() {
+	// Near its limit on open files, and while it is unready, the gateway or its balancer closes connections.
+	if exitCount := s.report.exits.TakeCount(time.Now()); !s.lacksDescriptors.Load() && !s.IsUnready.Load() {
 		report.Demand.Streams.Exits = exitCount
 	}
 	counters.IsSaturated = s.admission.IsSaturated()

@@ -25,6 +25,9 @@ const (
 	stepsPerProbe = 8
 	// The gap between the two delays keeps gateways of about equal speed from displacing each other.
 	maxOwnDelay, maxPeerDelay = 300 * time.Millisecond, 100 * time.Millisecond
+	// A process is starved from minLateWakeups consecutive wake-ups that are late by maxWakeupDelay. A request needs at
+	// least four wake-ups, so none meets the limit of a start.
+	minLateWakeups, maxWakeupDelay = 2, 500 * time.Millisecond
 	// The ages differ by more than the polls' interval, so no gateway looks better for noticing an outage later.
 	maxOwnPollAge, maxPeerPollAge = 2500 * time.Millisecond, 1400 * time.Millisecond
 	// comparisonInterval separates the comparisons of a ready gateway whose condition is unchanged.
@@ -57,6 +60,9 @@ type Config struct {
 	IsHostReachable func(ctx context.Context, address string) bool
 	// OnChange is called with each new result.
 	OnChange func(Fault)
+	// OnStarvation is called with true while the process is starved, unless a comparison has found no better gateways.
+	// It does not wait for the first comparison, which such a process needs as long for as for a request.
+	OnStarvation func(isStarved bool)
 }
 
 // ProbeRequest names the storage nodes that the caller has probed, so that a dead node counts for both.
@@ -88,18 +94,25 @@ func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condi
 func (m *Monitor) Run(ctx context.Context) {
 	m.isReady.Store(true)
 	defer m.isReady.Store(false)
+	defer m.OnStarvation(false)
 	var state faultState
+	var lateWakeupCount int
+	var wasStarved bool
 	for reported, stepCount, dueAt := Fault(""), 0, time.Now().Add(probeInterval); ; {
+		wakeupDueAt := time.Now().Add(probeInterval / stepsPerProbe)
 		select {
 		case <-ctx.Done():
 			return
 		case state.verdict = <-state.comparison:
 			// The next probe confirms a fault, unless this process is so slow that it would come late.
-			if state.comparison = nil; state.verdict == "" || m.isLate() {
+			if state.comparison, state.hasVerdict = nil, true; state.verdict == "" || m.isLate() {
 				state.applyVerdict()
 			}
 		case <-m.after(probeInterval / stepsPerProbe):
 			stepCount++
+			if lateWakeupCount++; time.Since(wakeupDueAt) < maxWakeupDelay {
+				lateWakeupCount = 0
+			}
 			delay := time.Since(dueAt) + probeInterval*time.Duration(stepsPerProbe-stepCount)/stepsPerProbe
 			if delay > maxPeerDelay {
 				m.lateAt.Store(new(time.Now()))
@@ -108,6 +121,10 @@ func (m *Monitor) Run(ctx context.Context) {
 				m.runProbe(ctx, &state, time.Now().Add(-delay))
 				stepCount, dueAt = 0, time.Now().Add(probeInterval)
 			}
+		}
+		if isStarved := lateWakeupCount >= minLateWakeups && (!state.hasVerdict || state.verdict != ""); isStarved != wasStarved {
+			wasStarved = isStarved
+			m.OnStarvation(isStarved)
 		}
 		if state.fault != reported && ctx.Err() == nil {
 			reported = state.fault
@@ -150,6 +167,7 @@ type faultState struct {
 	comparedCondition           Condition
 	comparedAt                  time.Time
 	verdict                     Fault // of the last comparison since firstFailedAt
+	hasVerdict                  bool
 }
 
 func (s *faultState) needsComparison(own Condition) bool {

@@ -32,6 +32,7 @@ type site struct {
 	faults         []fault
 	results        []Fault
 	wasEverUnready []bool
+	isStarved      []bool
 	wereAllUnready bool
 	peerCallCount  int
 	monitors       []*Monitor
@@ -53,6 +54,7 @@ func (s *site) setFaults(faults ...fault) {
 func runSite(t *testing.T, gatewayCount int, test func(*testing.T, *site)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{faults: make([]fault, gatewayCount), results: make([]Fault, gatewayCount), wasEverUnready: make([]bool, gatewayCount)}
+		s.isStarved = make([]bool, gatewayCount)
 		var nodes []cluster.Node
 		for id := range video.NodeID(90) {
 			nodes = append(nodes, cluster.Node{ID: id + 1, Role: cluster.RoleStorage, Address: "storage"})
@@ -95,6 +97,11 @@ func (s *site) newMonitor(index int, listNodes func() []cluster.Node) *Monitor {
 				return nil, errNoAnswer
 			}
 			return s.monitors[peer].ServeProbe(ctx, request)
+		},
+		OnStarvation: func(isStarved bool) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.isStarved[index] = isStarved
 		},
 		OnChange: func(result Fault) {
 			s.mutex.Lock()
@@ -191,5 +198,47 @@ func TestShortFaultAndSoleGatewayStayReady(t *testing.T) {
 	runSite(t, 1, func(t *testing.T, s *site) {
 		s.setFaults(cutOff)
 		s.requireResultsAfter(t, time.Minute, "")
+	})
+}
+
+func (s *site) requireStarvationAfter(t *testing.T, delay time.Duration, expected ...bool) {
+	t.Helper()
+	time.Sleep(delay)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	require.Equal(t, expected, s.isStarved)
+}
+
+func TestStarvedGatewayAbortsRequestsUnlessNoOtherIsBetter(t *testing.T) {
+	starved := fault{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}
+	runSite(t, 2, func(t *testing.T, s *site) {
+		s.setFaults(starved)
+		s.requireStarvationAfter(t, 4500*time.Millisecond, true, false)
+		s.requireStarvationAfter(t, time.Minute, true, false)
+		s.setFaults()
+		s.requireStarvationAfter(t, 2500*time.Millisecond, false, false)
+		time.Sleep(time.Minute)
+		s.setFaults(starved, starved)
+		time.Sleep(12 * time.Second)
+		for range 60 {
+			s.requireStarvationAfter(t, time.Second, false, false)
+		}
+	})
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.setFaults(starved)
+		for range 60 {
+			s.requireStarvationAfter(t, 250*time.Millisecond, false)
+		}
+	})
+}
+
+func TestSinglePauseIsNoStarvation(t *testing.T) {
+	runSite(t, 2, func(t *testing.T, s *site) {
+		s.setFaults(fault{throttlePeriod: time.Minute, roundTrip: time.Second})
+		time.Sleep(time.Second)
+		s.setFaults(fault{roundTrip: time.Second})
+		for range 2000 {
+			s.requireStarvationAfter(t, 40*time.Millisecond, false, false)
+		}
 	})
 }

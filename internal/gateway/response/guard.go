@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 const accessCheckInterval = time.Second
@@ -97,10 +95,8 @@ func (g *Guard) repeatCheck() {
 	case g.timer == nil:
 	case err == nil:
 		g.timer.Reset(accessCheckInterval)
-	case g.request.ProtoMajor == 1:
-		go g.request.Context().Value(connectionKey{}).(*nonblock.Conn).Close()
 	default:
-		_ = http.NewResponseController(g.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // It resets the stream.
+		abortResponse(g.ResponseWriter, g.request)
 	}
 }
 
