@@ -12,7 +12,7 @@ catalog:
     - {videos: 150, length: 22m, zipf: 1}
 behavior: {leave_probability: 0, watch_time: 0s}
 load_changes:
-  - {at: -1m, factor: 20}
+  - {at: -15s, factor: 20} # after the ramp, whose viewers must not be refused
 faults:
   - {name: paused, at: 90s, duration: 1m, action: pause, target: hottest}
   - {name: restarts, at: 190s, duration: 130s, action: restart, target: storage, count: 13}
