@@ -111,6 +111,42 @@ func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) e
 		return c.Target.report(string(api.NodeDraining), err)
 	}
 	wasDraining := false // The list may not show the drain at first.
+	return c.pollNode(ctx, connection, func(node *api.Node) (isDone bool, err error) {
+		switch {
+		case node.State == api.NodeDrained:
+			return true, c.Target.report(string(api.NodeDrained), nil)
+		case node.State == api.NodeDraining:
+			wasDraining = true
+		case wasDraining:
+			return true, fmt.Errorf("the drain of node %s was cancelled: its state is %s", c.Target.Name, node.State)
+		}
+		return false, nil
+	})
+}
+
+func (c *nodeDrainCommand) drainDisk(ctx context.Context, connection *client.Client) error {
+	if err := connection.DrainDisk(ctx, c.Target.Name, *c.Disk); err != nil || !c.Wait {
+		return c.Target.report(fmt.Sprint("draining disk ", *c.Disk), err)
+	}
+	wasDraining := false // The list may not show the drain at first.
+	return c.pollNode(ctx, connection, func(node *api.Node) (isDone bool, err error) {
+		for _, disk := range node.Disks {
+			switch {
+			case disk.Path != path.Clean(*c.Disk) || node.Down:
+			case disk.State == api.DiskDrained:
+				return true, c.Target.report(fmt.Sprint("drained disk ", *c.Disk), nil)
+			case disk.State == api.DiskDraining:
+				wasDraining = true
+			case wasDraining || disk.State.IsUnavailable():
+				return true, fmt.Errorf("the drain of disk %s has ended early: its state is %s", disk.Path, disk.State)
+			}
+		}
+		return false, nil
+	})
+}
+
+// pollNode passes the target to check every second, until check is done.
+func (c *nodeDrainCommand) pollNode(ctx context.Context, connection *client.Client, check func(*api.Node) (isDone bool, err error)) error {
 	for ticks := time.Tick(time.Second); ; <-ticks {
 		nodes, err := connection.ListNodes(ctx)
 		if err != nil {
@@ -120,45 +156,9 @@ func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) e
 			return node.Name == c.Target.Name && node.Role != string(cluster.RoleMetadata)
 		})
 		if index < 0 {
-			return fmt.Errorf("node %s was removed before it was drained", c.Target.Name)
-		}
-		switch state := nodes[index].State; {
-		case state == api.NodeDrained:
-			return c.Target.report(string(api.NodeDrained), nil)
-		case state == api.NodeDraining:
-			wasDraining = true
-		case wasDraining:
-			return fmt.Errorf("the drain of node %s was cancelled: its state is %s", c.Target.Name, state)
-		}
-	}
-}
-
-func (c *nodeDrainCommand) drainDisk(ctx context.Context, connection *client.Client) error {
-	if err := connection.DrainDisk(ctx, c.Target.Name, *c.Disk); err != nil || !c.Wait {
-		return c.Target.report(fmt.Sprint("draining disk ", *c.Disk), err)
-	}
-	wasDraining := false // The list may not show the drain at first.
-	for ticks := time.Tick(time.Second); ; <-ticks {
-		nodes, err := connection.ListNodes(ctx)
-		if err != nil {
+			return fmt.Errorf("node %s was removed before its drain ended", c.Target.Name)
+		} else if isDone, err := check(&nodes[index]); isDone {
 			return err
-		}
-		index := slices.IndexFunc(nodes, func(node api.Node) bool {
-			return node.Name == c.Target.Name && node.Role == string(cluster.RoleStorage)
-		})
-		if index < 0 {
-			return fmt.Errorf("node %s was removed before its disk was drained", c.Target.Name)
-		}
-		for _, disk := range nodes[index].Disks {
-			switch {
-			case disk.Path != path.Clean(*c.Disk) || nodes[index].Down:
-			case disk.State == api.DiskDrained:
-				return c.Target.report(fmt.Sprint("drained disk ", *c.Disk), nil)
-			case disk.State == api.DiskDraining:
-				wasDraining = true
-			case wasDraining || disk.State.IsUnavailable():
-				return fmt.Errorf("the drain of disk %s has ended early: its state is %s", disk.Path, disk.State)
-			}
 		}
 	}
 }
