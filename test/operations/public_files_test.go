@@ -127,7 +127,7 @@ func (f *fixture) testUnreferencedFiles(t *testing.T) {
 		return f.callAPI(t, http.MethodGet, "/play-authorization", "", "X-Original-URI", path).status
 	}
 	require.Eventually(t, func() bool { return authorize(plain+"poster1.jpg") == http.StatusNoContent }, time.Minute, 100*time.Millisecond, "the markers show no later hide")
-	require.GreaterOrEqual(t, authorize(marked+"stills/1.jpg"), http.StatusForbidden, "the file is hidden")
+	require.Equal(t, http.StatusForbidden, authorize(marked+"stills/1.jpg"), "the file is hidden")
 	for name := range files {
 		if _, isUnreferenced := unreferencedFiles[name]; !isUnreferenced {
 			require.Equal(t, http.StatusOK, f.callAPI(t, http.MethodGet, plain+hls.EscapePath(name), "").status, "a stream needs no metadata for %s", name)
