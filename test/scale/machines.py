@@ -5,8 +5,9 @@ Give every machine the binary, the credentials, the scenarios and one layout fil
 
     machines.py LAYOUT --host NAME --data-dir DIR --output-dir DIR ACTION
 
-The order is start, upload, setup, trial UNIX_TIME, summarize and stop. If setup asks for it, run empty-flash and repeat setup.
+The order is start, record SECONDS (in the background), upload, setup, trial UNIX_TIME, summarize and stop. If setup asks for it, run empty-flash and repeat setup.
 `trial` applies the fault of each window but storage-power-loss: cut a storage machine's power yourself, and repeat `start` there.
+Collect the output directories, and give them to time_table.py.
 """
 import argparse
 import collections
@@ -27,8 +28,10 @@ import urllib.request
 from collections.abc import Callable
 from typing import Any
 
+import sampler
+
 FAULT_SECONDS = 30
-SAMPLE_SECONDS = 2
+SAMPLE_SECONDS = 3
 KEPT_LOG_BYTES = 400_000
 PORTS_PER_MEMBER = 40  # 1, and 2 for each of at most 19 shards
 
@@ -44,7 +47,6 @@ class Layout:
     zone_count: int
     flags: dict[str, list[str]]  # by role; `vodstore bench check` prints the values
     fault_seconds: dict[str, float]  # by window, from the trial's UNIX_TIME
-    trial_seconds: float
     base_port: int = 7000
 
 
@@ -62,7 +64,7 @@ class Node:
 
 def list_nodes(layout: Layout) -> list[Node]:
     nodes, port = [], layout.base_port
-    for role, port_count in (("metadata", PORTS_PER_MEMBER), ("controller", 1), ("storage", 1), ("gateway", 2)):
+    for role, port_count in (("metadata", PORTS_PER_MEMBER), ("controller", 1), ("storage", 2), ("gateway", 2)):
         hosts = layout.hosts[role]
         for index in range(layout.storage_node_count if role == "storage" else len(hosts)):
             host_index = index % len(hosts)
@@ -93,11 +95,13 @@ class Machine:
         identity = ["--name", node.name, "--credentials", str(self.credentials)]
         if node.role == "metadata" and not directory.exists():
             subprocess.run([self.layout.executable, "catalog", "init", *identity, "--data-dir", directory], check=True)
+        flash = ["--flash-dir", f"{directory}-flash"] if "--flash-bytes" in self.layout.flags.get("storage", []) else []
         flags = {
             "metadata": ["--data-dir", directory],
             "controller": [],
             "gateway": ["--spool-dir", directory, "--http-listen", f"0.0.0.0:{node.port + 1}"],
-            "storage": ["--data-dir", directory, "--flash-dir", f"{directory}-flash", "--zone", node.zone, "--auto-format", "--allow-injection"],
+            "storage": ["--data-dir", directory, *flash, "--zone", node.zone, "--auto-format", "--allow-injection",
+                        "--metrics-listen", f"127.0.0.1:{node.port + 1}"],
         }[node.role]
         addresses = ["--listen", f"0.0.0.0:{node.port}", "--advertise", f"{node.host}:{node.port}"]
         with open(self.log_directory / f"{node.name}.log", "ab") as log:
@@ -181,20 +185,11 @@ class Machine:
         self.start_nodes(victims)
 
     def sample_usage(self) -> dict[str, Any]:
-        """Returns the machine's CPU ticks by state, and each role's ticks, resident pages and descriptors."""
-        sums: dict[str, list[int]] = collections.defaultdict(lambda: [0, 0, 0])
-        for node in self.nodes:
-            try:
-                process = pathlib.Path(f"/proc/{self.get_process_id(node)}")
-                fields = (process / "stat").read_text().split()
-                values = (int(fields[13]) + int(fields[14]), int(fields[23]), len(os.listdir(process / "fd")))
-            except OSError:
-                continue  # A fault has ended it.
-            sums[node.role] = [total + value for total, value in zip(sums[node.role], values)]
-        return {"machine": [int(ticks) for ticks in pathlib.Path("/proc/stat").read_text().split()[1:9]], **sums}
+        nodes = {node.name: sampler.sample_node(node.role, self.get_process_id(node), node.port + 1) for node in self.nodes}
+        return {"machine": sampler.sample_machine(), "nodes": {name: sample for name, sample in nodes.items() if sample}}
 
     def record_samples(self, name: str, take_sample: Callable[[], Any], end: float) -> None:
-        with open(self.output_directory / f"{name}.jsonl", "w", buffering=1) as output:
+        with open(self.log_directory / f"{name}.jsonl", "w", buffering=1) as output:
             while time.time() < end:
                 try:
                     sample = take_sample()
@@ -203,19 +198,27 @@ class Machine:
                 print(json.dumps({"at": round(time.time(), 1), **sample}), file=output)
                 time.sleep(SAMPLE_SECONDS)
 
-    def run_trial(self, start: float) -> None:
-        end, start_text = start + self.layout.trial_seconds, datetime.datetime.fromtimestamp(start, datetime.timezone.utc).isoformat()
-        with concurrent.futures.ThreadPoolExecutor(16) as executor:
-            futures = [executor.submit(self.apply_fault, window, start + seconds) for window, seconds in self.layout.fault_seconds.items()]
-            futures.append(executor.submit(self.record_samples, "usage", self.sample_usage, end))
+    def record_usage(self, seconds: float) -> None:
+        end = time.time() + seconds
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            futures = [executor.submit(self.record_samples, "usage", self.sample_usage, end)]
             if self.host == self.layout.hosts["generator"][0]:
                 futures.append(executor.submit(self.record_samples, "status", lambda: self.fetch_json("/v1/status"), end))
+        for future in futures:
+            future.result()
+
+    def run_trial(self, start: float) -> None:
+        start_text = datetime.datetime.fromtimestamp(start, datetime.timezone.utc).isoformat()
+        with concurrent.futures.ThreadPoolExecutor(16) as executor:
+            futures = [executor.submit(self.apply_fault, window, start + seconds) for window, seconds in self.layout.fault_seconds.items()]
             futures.append(executor.submit(self.run_bench, "run", "--start-at", start_text, "--output", str(self.output_directory / "report.json")))
         for future in futures:
             future.result()
 
     def summarize_logs(self) -> None:
-        """Writes the count of each message, and the first 20 lines of each in each 10 s, so that no log is too large to copy."""
+        """Copies the samples. Writes the count of each message, and the first 20 lines of each in each 10 s, so that no log is too large to copy."""
+        for path in self.log_directory.glob("*.jsonl"):
+            (self.output_directory / f"{path.name}.gz").write_bytes(gzip.compress(path.read_bytes()))
         counts: collections.Counter[str] = collections.Counter()
         period_counts: collections.Counter[tuple[str, str]] = collections.Counter()
         kept = []
@@ -240,8 +243,8 @@ def main() -> None:
     parser.add_argument("--host", required=True, help="this machine's name in the layout")
     parser.add_argument("--data-dir", type=pathlib.Path, required=True)
     parser.add_argument("--output-dir", type=pathlib.Path, required=True)
-    parser.add_argument("action", choices=["members", "start", "upload", "setup", "empty-flash", "trial", "summarize", "stop"], help="members prints the --metadata of `vodstore init`")
-    parser.add_argument("argument", nargs="?", help="the trial's UNIX_TIME, or the one role to start or stop")
+    parser.add_argument("action", choices=["members", "start", "record", "upload", "setup", "empty-flash", "trial", "summarize", "stop"], help="members prints the --metadata of `vodstore init`")
+    parser.add_argument("argument", nargs="?", help="the trial's UNIX_TIME, the SECONDS to record, or the one role to start or stop")
     options = parser.parse_args()
     machine = Machine(Layout(**json.loads(options.layout.read_text())), options.host, options.data_dir.resolve(), options.output_dir.resolve())
     os.chdir(options.layout.parent)
@@ -251,6 +254,7 @@ def main() -> None:
     {
         "members": lambda: print(",".join(f"{node.name}={node.host}:{node.port}" for node in machine.all_nodes if node.role == "metadata")),
         "start": lambda: machine.start_nodes(selected),
+        "record": lambda: machine.record_usage(float(options.argument)),
         "upload": lambda: machine.run_bench("setup"),
         "setup": lambda: machine.run_bench("setup", is_sharded=False),
         "empty-flash": machine.empty_flash,
