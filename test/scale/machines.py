@@ -189,7 +189,7 @@ class Machine:
         return {"machine": sampler.sample_machine(), "nodes": {name: sample for name, sample in nodes.items() if sample}}
 
     def record_samples(self, name: str, take_sample: Callable[[], Any], end: float) -> None:
-        with open(self.log_directory / f"{name}.jsonl", "w", buffering=1) as output:
+        with open(self.log_directory / f"{name}.jsonl", "a", buffering=1) as output:
             while time.time() < end:
                 try:
                     sample = take_sample()
