@@ -7,3 +7,46 @@ One machine carries 24 emulated disks, so it cannot answer these. `library-limit
 1. Do 225 servers with one hard disk and 32 GB of memory, and no flash, carry 194 viewers each through the six faults?
 2. Where is their limit, and does it come from the mean disk or from the busiest ones?
 3. Which resource limits the upload of a library, and the first build of its replicas?
+
+## 225 servers, `9490c13f`
+
+This is an eighth of the full size: the remaining machine time did not allow [the full size](peak-on-machines.md) again. It ran once, on 62 VMs with 185 cores,
+whose traffic passes through tunnels and whose processors differ by up to a factor of 2. Steal time averaged 0 to 5% for each role. Disks are emulated, and bytes scaled by 1/1,000.
+`test/scale/machines.py` sampled every machine each 3 s, and `test/scale/time_table.py` made the figures.
+
+Computing is the nodes' CPU time, and sending that of the tunnels and the kernel's network code, both as shares of a machine's cores. A fill's shares cover the time until 90% had finished.
+
+| Phase | Measured | Limit, and how it is counted | Half; 90%; last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Upload 9,001 videos, without disk emulation | 43 s | 26 s: the CPU time of the busiest role, the members, over its cores | 37; 38; 41 s | Members: 36% computing, 32% sending, 6% on disk, 25% idle. Storage: 45, 22, 4 and 27%. Gateways 55% idle. | No tail: the last tenth had the same work and idle time. Every upload needs 12 nodes and a commit, so all end together. |
+| Build 72,600 replicas, without disk emulation | 155 s | 84 s, counted in the same way | 112; 125; 128 s | Members: 41% computing, 26% sending, 7% on disk, 23% idle. Storage: 35, 26, 3 and 33%. For the first 20 s, all waited for the disks' measurement and the ranking. | They had 7% more bytes. The last 27 s are the benchmark's wait for corrections. |
+| Play the peak | 195 viewers for each disk | 446: see below | Disks 77; 85; 92% busy. Start 0.14 s, slowest 1% 1.06 s. Seek 0.13 and 0.84 s. Segment 0.04 and 0.75 s. | Disks: 63% transferring, 14% positioning, 3% background, 20% idle. Gateways: 35% computing, 28% sending. Storage: 10 and 19%. | The busiest tenth read 9% more bytes than the mean. |
+| Play at the admission limit, with a fifth of the starts refused | **223 viewers for each disk** | **446** if only played bytes that no cache holds were read, without any seek. 339 with the bytes that players request. | Disks 89; 95; 98% busy. Admitted start 0.28 and 1.61 s. Seek 0.16 and 1.03 s. Segment 0.08 and 1.01 s. | Disks: 70% transferring, 19% positioning and hiccups, 1% background, 10% idle. Gateways: 40% computing, 28% sending. | More work: the busiest tenth read 9% more bytes, and were mostly the same disks 7 minutes earlier (correlation 0.67). |
+
+Each disk played 140 kB/s at the limit, of its 196. Players requested 183, because they discard their buffers when they seek, switch or leave. Gateway caches and assigned memory served 30% of that, which leaves 129, and the disk read 138.
+So its time divides into 50% for played bytes, 16% for bytes that players discard, 4% for read-ahead that nobody requests, 19% for positioning, and 11% idle or background.
+
+**The machines were busy, and the result is half of the limit.** What stands in the way, largest first:
+
+- Positioning. An operation already reads 3.9 segments on average, and longer windows add unrequested bytes.
+- Bytes that players discard. Only a player can stop requesting them.
+- Imbalance. The busiest disks are full while the mean one is 89% busy, so perfect balance would give at most a tenth more.
+
+### Faults
+
+All 7.7 million segments were correct, and the replicas passed their audit with 53% of the library's bytes. Nobody stalled in the surge.
+
+| Window | Viewers | p99 start, s | Refused | Stalled |
+| --- | --- | --- | --- | --- |
+| Paused server | 38,800 | 0.88 | 0 | 0 |
+| Power loss of 6 servers, for 40 s | 40,000 | 0.95 | 0 | 0 |
+| Killed gateway: **failed** | 40,900 | 3.56 | 87 | 3 |
+| Killed controller | 41,900 | 1.23 | 47 | 0 |
+| Restarted zone | 43,100 | 1.03 | 0 | 0 |
+| Killed metadata leader | 43,800 | 1.09 | 0 | 0 |
+| Peak | 43,900 | 1.06 | 0 | 0 |
+
+Two gateways made all those refusals, for lack of CPU time. Wrong guess: that the controller's failover had caused the 47.
+
+- Until the killed gateway was ejected, the load generator retried each of its requests on the next one in the list. That doubled the load of one gateway that was already 70% busy. A load balancer spreads such retries, and the generator now does too.
+- Another gateway's VM lost a third of its CPU time to its host from 5 s before the controller was killed.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -94,13 +95,14 @@ func (a *Audience) fetchPath(ctx context.Context, client *http.Client, gateway, 
 
 func (v *viewer) selectRandomGateway() { v.gatewayIndex.Store(rand.Uint32N(uint32(len(v.Gateways)))) }
 
-// retry calls attempt until it succeeds or ctx ends. A failure moves the viewer to the next
-// gateway, and after a round of all gateways it waits. A start is not retried after a refusal or
-// after one round.
+// retry calls attempt until it succeeds or ctx ends. A failure moves the viewer to the next gateway of
+// a random cycle, as a load balancer spreads retries. After a round of all gateways it waits. A start
+// is not retried after a refusal or after one round.
 func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway string) error) error {
 	if v.session.Player.AnyGateway {
 		v.selectRandomGateway()
 	}
+	var cycle []int
 	for attemptCount := 1; ; attemptCount++ {
 		gatewayIndex := v.replaceEjected(v.gatewayIndex.Load())
 		v.gatewayIndex.Store(gatewayIndex)
@@ -114,7 +116,10 @@ func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway s
 			return err
 		}
 		v.recordError(ctx, err)
-		v.gatewayIndex.Store((gatewayIndex + 1) % uint32(len(v.Gateways)))
+		if cycle == nil {
+			cycle = rand.Perm(len(v.Gateways))
+		}
+		v.gatewayIndex.Store(uint32(cycle[(slices.Index(cycle, int(gatewayIndex))+1)%len(cycle)]))
 		if (isUnavailable || isRoundOver) && !v.Clock.SleepUntil(ctx, v.Clock.Now()+retryDelay) {
 			return ctx.Err()
 		}
