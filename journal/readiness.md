@@ -37,7 +37,8 @@ A gateway that ran for 20 ms of every 2 s finished none of its requests, and eac
 | --- | --- | --- |
 | Before | 11 | 146 |
 | Abort playback requests once unready | 5 | 2 |
-| **Abort them from the second late wake-up, until a comparison finds no better gateway** | 0 | 0 |
+| **Abort them, and be unready, from the second late wake-up, until a comparison finds no better gateway** | 0 | 0 |
 
 - The connection is closed without a response. nginx then tries another gateway, but passes a 503 on, and a player counts a start's 503 as a refusal.
-- If all gateways starve together, each aborts requests during its first comparison, about as long as one request would take. Readiness still waits for the comparison, so no balancer ejects them all.
+- If all gateways starve together, each is unready during its first comparison, about as long as one request would take.
+- Readiness at first still waited for the comparison. `/readyz` then answered 200 for up to 22 s while every request was aborted.

@@ -32,7 +32,7 @@ type outageState struct {
 	prover    markerquorum.Prover
 	fallback  *fallback.Reader
 	readiness *readiness.Monitor
-	// playbackAborter is enabled while the process is starved of CPU time.
+	// playbackAborter is enabled during readiness.FaultCPU.
 	playbackAborter response.Aborter
 }
 

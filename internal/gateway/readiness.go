@@ -63,10 +63,10 @@ func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Reques
 func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.Monitor {
 	const probeProcedure control.Procedure[readiness.ProbeRequest, readiness.Condition] = "/vodstore.v1.Gateway/ProbeCondition"
 	gauge := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
-		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata or isolated.",
+		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata, isolated or cpu.",
 	}, []string{"fault"})
 	setGauge := func(current readiness.Fault) {
-		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultIsolated} {
+		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultIsolated, readiness.FaultCPU} {
 			if series := gauge.WithLabelValues(string(fault)); fault == current {
 				series.Set(1)
 			} else {
@@ -90,14 +90,10 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 			return probeProcedure.Call(ctx, g.node.Client, address, request)
 		},
 		IsHostReachable: isHostReachable,
-		OnStarvation: func(isStarved bool) {
-			if g.outage.playbackAborter.SetEnabled(isStarved); isStarved {
-				g.node.Logger.Warn("gateway lacks CPU time, and aborts playback requests so that others take them")
-			}
-		},
 		OnChange: func(fault readiness.Fault) {
 			g.node.Ready.Store(fault == "")
 			g.playback.IsUnready.Store(fault != "")
+			g.outage.playbackAborter.SetEnabled(fault == readiness.FaultCPU)
 			if setGauge(fault); fault == "" {
 				g.node.Logger.Info("gateway is ready again")
 			} else {

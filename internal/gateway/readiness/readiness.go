@@ -1,7 +1,8 @@
 // Package readiness takes a gateway out of its load balancer while other gateways serve better (journal/readiness.md).
 //
 // A gateway leaves only in favour of a ready one that lacks its fault and has no other, so a fault that all
-// share removes none. The exception is a gateway that reaches nothing at all: it cannot compare, and cannot serve.
+// share removes none. The exceptions can neither compare nor serve: a gateway that reaches nothing at all, and a
+// starved one until its first comparison ends.
 package readiness
 
 import (
@@ -44,6 +45,7 @@ const (
 	FaultStorage  Fault = "storage"  // It is slow, or reaches too few storage nodes.
 	FaultMetadata Fault = "metadata" // It reaches no majority of a shard.
 	FaultIsolated Fault = "isolated" // It reaches neither a storage node nor another gateway.
+	FaultCPU      Fault = "cpu"      // It is starved of CPU time.
 )
 
 // Config holds the dependencies of a Monitor.
@@ -60,9 +62,6 @@ type Config struct {
 	IsHostReachable func(ctx context.Context, address string) bool
 	// OnChange is called with each new result.
 	OnChange func(Fault)
-	// OnStarvation is called with true while the process is starved, unless a comparison has found no better gateways.
-	// It does not wait for the first comparison, which such a process needs as long for as for a request.
-	OnStarvation func(isStarved bool)
 }
 
 // ProbeRequest names the storage nodes that the caller has probed, so that a dead node counts for both.
@@ -94,10 +93,8 @@ func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condi
 func (m *Monitor) Run(ctx context.Context) {
 	m.isReady.Store(true)
 	defer m.isReady.Store(false)
-	defer m.OnStarvation(false)
 	var state faultState
 	var lateWakeupCount int
-	var wasStarved bool
 	for reported, stepCount, dueAt := Fault(""), 0, time.Now().Add(probeInterval); ; {
 		wakeupDueAt := time.Now().Add(probeInterval / stepsPerProbe)
 		select {
@@ -122,12 +119,8 @@ func (m *Monitor) Run(ctx context.Context) {
 				stepCount, dueAt = 0, time.Now().Add(probeInterval)
 			}
 		}
-		if isStarved := lateWakeupCount >= minLateWakeups && (!state.hasVerdict || state.verdict != ""); isStarved != wasStarved {
-			wasStarved = isStarved
-			m.OnStarvation(isStarved)
-		}
-		if state.fault != reported && ctx.Err() == nil {
-			reported = state.fault
+		if fault := state.getFault(lateWakeupCount >= minLateWakeups); fault != reported && ctx.Err() == nil {
+			reported = fault
 			m.isReady.Store(reported == "")
 			m.OnChange(reported)
 		}
@@ -168,6 +161,14 @@ type faultState struct {
 	comparedAt                  time.Time
 	verdict                     Fault // of the last comparison since firstFailedAt
 	hasVerdict                  bool
+}
+
+// getFault does not wait for the first comparison of a starved process, which takes as long as a request.
+func (s *faultState) getFault(isStarved bool) Fault {
+	if isStarved && (!s.hasVerdict || s.verdict != "") {
+		return FaultCPU
+	}
+	return s.fault
 }
 
 func (s *faultState) needsComparison(own Condition) bool {

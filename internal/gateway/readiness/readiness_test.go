@@ -32,7 +32,6 @@ type site struct {
 	faults         []fault
 	results        []Fault
 	wasEverUnready []bool
-	isStarved      []bool
 	wereAllUnready bool
 	peerCallCount  int
 	monitors       []*Monitor
@@ -54,7 +53,6 @@ func (s *site) setFaults(faults ...fault) {
 func runSite(t *testing.T, gatewayCount int, test func(*testing.T, *site)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{faults: make([]fault, gatewayCount), results: make([]Fault, gatewayCount), wasEverUnready: make([]bool, gatewayCount)}
-		s.isStarved = make([]bool, gatewayCount)
 		var nodes []cluster.Node
 		for id := range video.NodeID(90) {
 			nodes = append(nodes, cluster.Node{ID: id + 1, Role: cluster.RoleStorage, Address: "storage"})
@@ -98,11 +96,6 @@ func (s *site) newMonitor(index int, listNodes func() []cluster.Node) *Monitor {
 			}
 			return s.monitors[peer].ServeProbe(ctx, request)
 		},
-		OnStarvation: func(isStarved bool) {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.isStarved[index] = isStarved
-		},
 		OnChange: func(result Fault) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -130,7 +123,8 @@ func (s *site) requireResultsAfter(t *testing.T, delay time.Duration, expected .
 func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 	for own, expected := range map[fault]Fault{
 		cutOff: FaultIsolated, {roundTrip: 800 * time.Millisecond}: FaultStorage, {lacksStorage: true}: FaultStorage, {lacksMetadata: true}: FaultMetadata,
-		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultStorage, {throttlePeriod: 2 * time.Second}: FaultStorage,
+		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultStorage, {throttlePeriod: 2 * time.Second}: FaultCPU,
+		{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}: FaultCPU,
 	} {
 		runSite(t, 3, func(t *testing.T, s *site) {
 			s.requireResultsAfter(t, time.Minute, "", "", "")
@@ -201,44 +195,26 @@ func TestShortFaultAndSoleGatewayStayReady(t *testing.T) {
 	})
 }
 
-func (s *site) requireStarvationAfter(t *testing.T, delay time.Duration, expected ...bool) {
-	t.Helper()
-	time.Sleep(delay)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	require.Equal(t, expected, s.isStarved)
-}
-
-func TestStarvedGatewayAbortsRequestsUnlessNoOtherIsBetter(t *testing.T) {
+func TestSharedStarvationEndsWithTheFirstComparison(t *testing.T) {
 	starved := fault{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}
 	runSite(t, 2, func(t *testing.T, s *site) {
-		s.setFaults(starved)
-		s.requireStarvationAfter(t, 4500*time.Millisecond, true, false)
-		s.requireStarvationAfter(t, time.Minute, true, false)
-		s.setFaults()
-		s.requireStarvationAfter(t, 2500*time.Millisecond, false, false)
-		time.Sleep(time.Minute)
 		s.setFaults(starved, starved)
 		time.Sleep(12 * time.Second)
-		for range 60 {
-			s.requireStarvationAfter(t, time.Second, false, false)
-		}
-	})
-	runSite(t, 1, func(t *testing.T, s *site) {
-		s.setFaults(starved)
-		for range 60 {
-			s.requireStarvationAfter(t, 250*time.Millisecond, false)
-		}
+		s.mutex.Lock()
+		s.wereAllUnready = false
+		clear(s.wasEverUnready)
+		s.mutex.Unlock()
+		s.requireResultsAfter(t, time.Minute, "", "")
+		require.NotContains(t, s.wasEverUnready, true)
 	})
 }
 
 func TestSinglePauseIsNoStarvation(t *testing.T) {
 	runSite(t, 2, func(t *testing.T, s *site) {
-		s.setFaults(fault{throttlePeriod: time.Minute, roundTrip: time.Second})
+		s.setFaults(fault{throttlePeriod: time.Minute, roundTrip: 50 * time.Millisecond})
 		time.Sleep(time.Second)
-		s.setFaults(fault{roundTrip: time.Second})
-		for range 2000 {
-			s.requireStarvationAfter(t, 40*time.Millisecond, false, false)
-		}
+		s.setFaults(fault{roundTrip: 50 * time.Millisecond})
+		time.Sleep(2 * time.Minute)
+		require.NotContains(t, s.wasEverUnready, true)
 	})
 }
