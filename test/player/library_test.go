@@ -52,6 +52,7 @@ func TestDASHSubtitlesTitlesAndDRMPlay(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"EmbeddedSubtitles": e.testEmbeddedSubtitles, "Title": e.testTitle, "KeyServer": e.testKeyServer, "ClearKey": e.testClearKey,
 		"TrackRoles": e.testTrackRoles, "LongGOP": e.testLongGOP, "OnDemandWebM": e.testOnDemandWebM, "Period": e.testPeriod,
+		"FastForward": e.testFastForward,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -160,7 +161,7 @@ func (e *environment) testTitle(t *testing.T) {
 	reduced, err := e.store.DeleteTrack(ctx, "title", "low.mp4", client.Precondition{})
 	require.NoError(t, err)
 	remaining := e.fetchStream(t, reduced)
-	require.Len(t, remaining, len(after)-5)
+	require.Len(t, remaining, len(after)-9) // Its playlist, init segment and 3 segments, and its I-frame playlist with 3 pictures.
 	require.Subset(t, after, remaining)
 	list, err := e.store.ListTracks(ctx, "title")
 	require.NoError(t, err)

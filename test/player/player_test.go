@@ -89,6 +89,7 @@ func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
 	runFixtures(t, fixtures, func(t *testing.T, e *environment, f *fixture, path string) {
 		video := e.upload(t, f, path)
 		t.Run("ffmpeg", func(t *testing.T) { compareWithFFmpeg(t, f, filepath.Join(path, f.entry), video.playlistURL) })
+		t.Run("I-frames", func(t *testing.T) { e.checkIFramePlaylist(t, f, video) })
 		switch {
 		case f.isFFmpegOnly:
 		case slices.Contains(f.warnings, "Shaka Player refuses"):

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,7 +57,14 @@ func TestStoredData(t *testing.T) {
 			requireResponses := func(phase string) {
 				require.EventuallyWithT(t, func(collector *assert.CollectT) {
 					gateway := gatewayClient{t: collector, url: started.Gateways[0], token: started.Token}
-					require.Equal(collector, expected.Responses, gateway.readResponses(expected.HasPublicFiles))
+					responses := gateway.readResponses(expected.HasPublicFiles)
+					// Up to v0.7.0 no release served trick play, but their videos get it.
+					count := len(responses)
+					maps.DeleteFunc(responses, func(name, _ string) bool {
+						return strings.Contains(name, "keyframe-") && expected.Responses[name] == ""
+					})
+					require.Less(collector, len(responses), count)
+					require.Equal(collector, expected.Responses, responses)
 				}, time.Minute, 200*time.Millisecond, phase)
 			}
 			requireResponses("after the upgrade")

@@ -35,24 +35,26 @@ type adaptationSet struct {
 
 // level has what a Representation may inherit from its AdaptationSet and Period, in the schema's order.
 type level struct {
-	ID            string       `xml:"id,attr,omitempty"`
-	Link          string       `xml:"href,attr,omitempty"`
-	MIMEType      string       `xml:"mimeType,attr,omitempty"`
-	Codecs        string       `xml:"codecs,attr,omitempty"`
-	Bandwidth     uint32       `xml:"bandwidth,attr,omitempty"`
-	Width         uint16       `xml:"width,attr,omitempty"`
-	Height        uint16       `xml:"height,attr,omitempty"`
-	Channels      []descriptor `xml:"AudioChannelConfiguration"`
-	Protection    *descriptor  `xml:"ContentProtection"`
-	Essential     []descriptor `xml:"EssentialProperty"`
-	Supplemental  []descriptor `xml:"SupplementalProperty"`
-	Label         string       `xml:"Label,omitempty"`
-	Accessibility []descriptor `xml:"Accessibility"`
-	Roles         []descriptor `xml:"Role"`
-	BaseURLs      []string     `xml:"BaseURL"`
-	Base          *addressing  `xml:"SegmentBase"`
-	List          *addressing  `xml:"SegmentList"`
-	Template      *addressing  `xml:"SegmentTemplate"`
+	ID               string       `xml:"id,attr,omitempty"`
+	Link             string       `xml:"href,attr,omitempty"`
+	MIMEType         string       `xml:"mimeType,attr,omitempty"`
+	Codecs           string       `xml:"codecs,attr,omitempty"`
+	Bandwidth        uint32       `xml:"bandwidth,attr,omitempty"`
+	Width            uint16       `xml:"width,attr,omitempty"`
+	Height           uint16       `xml:"height,attr,omitempty"`
+	MaxPlayoutRate   string       `xml:"maxPlayoutRate,attr,omitempty"`
+	CodingDependency string       `xml:"codingDependency,attr,omitempty"`
+	Channels         []descriptor `xml:"AudioChannelConfiguration"`
+	Protection       *descriptor  `xml:"ContentProtection"`
+	Essential        []descriptor `xml:"EssentialProperty"`
+	Supplemental     []descriptor `xml:"SupplementalProperty"`
+	Label            string       `xml:"Label,omitempty"`
+	Accessibility    []descriptor `xml:"Accessibility"`
+	Roles            []descriptor `xml:"Role"`
+	BaseURLs         []string     `xml:"BaseURL"`
+	Base             *addressing  `xml:"SegmentBase"`
+	List             *addressing  `xml:"SegmentList"`
+	Template         *addressing  `xml:"SegmentTemplate"`
 }
 
 type descriptor struct {

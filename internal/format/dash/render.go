@@ -13,10 +13,21 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/trickplay"
 )
 
+// maxPlayoutRate needs 16 pictures a second, which the decoder of an ordinary video exceeds.
+const maxPlayoutRate = "64"
+
 // Render returns an MPD for the segments that the playlists of m list. Its URLs are paths for hls.Resolve.
-func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
+func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) { return render(m, read, nil) }
+
+// RenderWithTrickMode is Render with a trick-mode set for each video set, whose URLs are paths for trickplay.ResolveSource.
+func RenderWithTrickMode(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
+	return render(m, read, trickplay.ListVariants(m))
+}
+
+func render(m *manifest.Manifest, read ResourceReader, trickVariants []hls.Reference) ([]byte, error) {
 	if m.Package == nil && !HasMPD(m) {
 		return nil, fmt.Errorf("%w: not all of its segments are fragmented MP4", ErrNoMPD)
 	}
@@ -29,6 +40,7 @@ func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
 		return nil, err
 	}
 	only, sets := period{level: level{ID: "0"}, Start: "PT0S"}, map[string]*adaptationSet{}
+	hasTrickMode := map[*adaptationSet]bool{}
 	for index, t := range tracks {
 		if t.hasAmbiguousCodec && t.contentType == "audio" {
 			if err := t.probeAudioCodec(m, read); err != nil {
@@ -46,6 +58,12 @@ func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
 		representation, millis := t.newRepresentation(m, index, startMillis)
 		if sets[key].Representations = append(sets[key].Representations, representation); t.contentType != "text" {
 			longestMillis = max(longestMillis, millis)
+		}
+		hasTrickMode[sets[key]] = representation.Template != nil && slices.ContainsFunc(trickVariants, func(variant hls.Reference) bool { return variant.Path == t.Path })
+	}
+	for _, set := range only.AdaptationSets {
+		if hasTrickMode[set] {
+			only.AdaptationSets = append(only.AdaptationSets, newTrickModeSet(set, len(only.AdaptationSets)))
 		}
 	}
 	encoded, err := xml.Marshal(document{
@@ -76,6 +94,23 @@ func (t *playlistTrack) newAdaptationSet(id int) *adaptationSet {
 	set.Accessibility = slices.Concat(set.Accessibility, t.describeCaptions(cea608Scheme, "CC", "CC%s=%s"), t.describeCaptions(cea708Scheme, "SERVICE", "%s=lang:%s"))
 	if channels, _, _ := strings.Cut(t.GetAttribute("CHANNELS"), "/"); channels != "" {
 		set.Channels = []descriptor{{channelScheme, channels}}
+	}
+	return set
+}
+
+// newTrickModeSet returns the set of the first pictures of main's segments. Players without trick play ignore it.
+func newTrickModeSet(main *adaptationSet, id int) *adaptationSet {
+	set := &adaptationSet{ContentType: main.ContentType, level: level{ID: strconv.Itoa(id), MIMEType: main.MIMEType, Essential: []descriptor{{trickModeScheme, main.ID}}}}
+	for _, representation := range main.Representations {
+		if representation.Template == nil {
+			continue
+		}
+		template := *representation.Template
+		template.MediaTemplate = trickplay.DerivePath(template.MediaTemplate)
+		representation.ID, representation.Template = "trick"+representation.ID, &template
+		representation.Bandwidth = uint32(trickplay.EstimateBitrate(int(representation.Bandwidth)))
+		representation.MaxPlayoutRate, representation.CodingDependency = maxPlayoutRate, "false"
+		set.Representations = append(set.Representations, representation)
 	}
 	return set
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// StartSlack is the deadline of a request that a viewer is waiting for: a start or a seek.
 	StartSlack = 500 * time.Millisecond
+	// pictureSlack ranks a picture of trick play behind starts and seeks, and keeps it from being hedged.
+	pictureSlack = 2 * time.Second
 	// excessSlack ranks a request behind those of all viewers.
 	excessSlack = time.Minute
 	// sufficientSlack limits the deadline in the storage queues, because players abandon a request after 10 s.
@@ -57,6 +59,8 @@ type Timing struct {
 	IsRepeated bool
 	// IsExcess means that the request is beyond one viewer's rate, which admission has not granted.
 	IsExcess bool
+	// IsScrubbing means that the stream has requested a picture of trick play since its last segment of rendition 0.
+	IsScrubbing bool
 	// IsFirst marks the first request after this gateway has admitted the stream.
 	IsFirst bool
 	// StartedAt is the time of the stream's start, if this is certainly its first segment.
@@ -74,6 +78,7 @@ type Stream struct {
 	cursors       [3]time.Duration
 	renditions    uint64 // a bit for each rendition that was requested
 	hasOtherTrack bool
+	isScrubbing   bool
 	skipScore     int8
 	// The last request continued a track, and so did the one before it.
 	isInOrder, wasInOrder bool
@@ -82,8 +87,8 @@ type Stream struct {
 	previousSlack time.Duration
 	// steadySlack is the slack of the last steady pace since a seek, or 0.
 	steadySlack time.Duration
-	// Filling a buffer and fetching other files have buckets of their own, so that neither delays a seek.
-	segmentTokens, fillTokens, fileTokens tokenBucket
+	// Filling a buffer, other files and trick play have buckets of their own, so that none delays a seek.
+	segmentTokens, fillTokens, fileTokens, pictureTokens tokenBucket
 }
 
 // RecordStart notes that this gateway has admitted the stream.
@@ -109,7 +114,8 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 	if !isFillingBuffer && !s.segmentTokens.takeTokens(request.Duration, maxBurst, now) {
 		timing = newExcessTiming(now)
 	}
-	timing.IsFirst = !s.startedAt.IsZero()
+	s.isScrubbing = s.isScrubbing && request.Rendition != 0
+	timing.IsFirst, timing.IsScrubbing = !s.startedAt.IsZero(), s.isScrubbing
 	// A later position may follow segments that a CDN or another gateway has served.
 	if request.Start < request.Duration/2 {
 		timing.StartedAt = s.startedAt
@@ -132,6 +138,14 @@ func NewStartTiming(now time.Time) Timing {
 func (s *Stream) RecordFileRead(now time.Time) Timing {
 	if s.fileTokens.takeTokens(video.SegmentDuration, maxBurst, now) {
 		return NewStartTiming(now)
+	}
+	return newExcessTiming(now)
+}
+
+// RecordPictureRead returns the timing of a picture of trick play. One viewer's rate is that of maxSpeed.
+func (s *Stream) RecordPictureRead(now time.Time) Timing {
+	if s.isScrubbing = true; s.pictureTokens.takeTokens(video.SegmentDuration, maxBurst, now) {
+		return Timing{Deadline: now.Add(pictureSlack), PlayedAt: now.Add(pictureSlack)}
 	}
 	return newExcessTiming(now)
 }

@@ -97,6 +97,14 @@ func (t *Table) RecordFileRead(streamID uint64, now time.Time) Timing {
 	return current.stream.RecordFileRead(now)
 }
 
+// RecordPictureRead is Stream.RecordPictureRead.
+func (t *Table) RecordPictureRead(streamID uint64, now time.Time) Timing {
+	current := t.getEntry(streamID)
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	return current.stream.RecordPictureRead(now)
+}
+
 // AcquireExcessSlot blocks a request with Timing.IsExcess until its stream has few others. Clients
 // that share a stream token therefore queue here, and not for the gateway's memory or the disks.
 func (t *Table) AcquireExcessSlot(ctx context.Context, streamID uint64) (release func(), err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/trickplay"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
@@ -27,10 +28,15 @@ const (
 	maxMPDCacheBytes = 16 << 20
 )
 
-func newMPDCache() *otter.Cache[video.Version, dash.SplitMPD] {
-	return otter.Must(&otter.Options[video.Version, dash.SplitMPD]{
+type mpdKey struct {
+	version      video.Version
+	hasTrickMode bool
+}
+
+func newMPDCache() *otter.Cache[mpdKey, dash.SplitMPD] {
+	return otter.Must(&otter.Options[mpdKey, dash.SplitMPD]{
 		MaximumWeight: maxMPDCacheBytes,
-		Weigher: func(_ video.Version, mpd dash.SplitMPD) (byteCount uint32) {
+		Weigher: func(_ mpdKey, mpd dash.SplitMPD) (byteCount uint32) {
 			for _, piece := range mpd {
 				byteCount += uint32(cap(piece))
 			}
@@ -54,16 +60,19 @@ func AddManifestFields(record *api.Video, m *manifest.Manifest) {
 
 // renderStart returns the pieces of a stream's first document. A package without playlists starts with its MPD in any case.
 func (s *Server) renderStart(request *http.Request, version *versions.Version, uriPrefix string) (contentType string, pieces [][]byte, err error) {
-	m := version.Layout.Manifest
+	m, key := version.Layout.Manifest, mpdKey{version.GetPlacement().Version, s.announcesTrickPlay()}
 	if !isDASHStart(request) && (m.Package == nil || m.Package.Multivariant != "") {
-		return hls.PlaylistContentType, [][]byte{hls.RenderMultivariant(m, uriPrefix)}, nil
+		if pieces = [][]byte{hls.RenderMultivariant(m, uriPrefix)}; key.hasTrickMode {
+			pieces = append(pieces, trickplay.RenderTags(m, uriPrefix))
+		}
+		return hls.PlaylistContentType, pieces, nil
 	}
 	var uploadedPath string
 	if m.Package != nil {
 		uploadedPath = m.Package.MPDPath
 	}
-	mpd, err := s.files.mpds.Get(request.Context(), version.GetPlacement().Version, otter.LoaderFunc[video.Version, dash.SplitMPD](func(ctx context.Context, _ video.Version) (dash.SplitMPD, error) {
-		text, err := loadMPD(m, uploadedPath, s.mpdMemory.LimitReader(context.WithoutCancel(ctx), m.Objects, s.files.newSharedReader(ctx, version)))
+	mpd, err := s.files.mpds.Get(request.Context(), key, otter.LoaderFunc[mpdKey, dash.SplitMPD](func(ctx context.Context, _ mpdKey) (dash.SplitMPD, error) {
+		text, err := loadMPD(m, uploadedPath, key.hasTrickMode, s.mpdMemory.LimitReader(context.WithoutCancel(ctx), m.Objects, s.files.newSharedReader(ctx, version)))
 		if err != nil {
 			return nil, err
 		}
@@ -75,10 +84,12 @@ func (s *Server) renderStart(request *http.Request, version *versions.Version, u
 	return hls.MPDContentType, pieces, err
 }
 
-func loadMPD(m *manifest.Manifest, uploadedPath string, read dash.ResourceReader) ([]byte, error) {
+func loadMPD(m *manifest.Manifest, uploadedPath string, hasTrickMode bool, read dash.ResourceReader) ([]byte, error) {
 	if uploaded, found := hls.Resolve(m, uploadedPath); found {
 		text, err := read(uploaded)
 		return []byte(text), err
+	} else if hasTrickMode {
+		return dash.RenderWithTrickMode(m, read)
 	}
 	return dash.Render(m, read)
 }

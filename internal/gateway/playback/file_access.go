@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/trickplay"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/gateway/versions"
@@ -27,7 +28,7 @@ const (
 type fileAccess struct {
 	catalog      *catalog.Catalog
 	versions     *versions.Table
-	mpds         *otter.Cache[video.Version, dash.SplitMPD]
+	mpds         *otter.Cache[mpdKey, dash.SplitMPD]
 	unreferenced *otter.Cache[video.Version, map[string]bool]
 }
 
@@ -41,10 +42,12 @@ func newFileAccess(store *catalog.Catalog, table *versions.Table) *fileAccess {
 	}
 }
 
-// resolve is hls.Resolve for a viewer, to whom a hidden file does not exist.
+// resolve is hls.Resolve for a viewer, to whom a hidden file does not exist. For trick play it returns the source.
 func (a *fileAccess) resolve(ctx context.Context, version *versions.Version, resourcePath string) (resource hls.Resource, err error) {
 	resource, found := hls.Resolve(version.Layout.Manifest, resourcePath)
-	if found && resource.Kind == hls.KindOther {
+	if !found && trickplay.IsDerivedPath(version.Layout.Manifest, resourcePath) {
+		resource, found = trickplay.ResolveSource(version.Layout.Manifest, resourcePath)
+	} else if found && resource.Kind == hls.KindOther {
 		found, err = a.isServed(ctx, version, resourcePath)
 	}
 	if !found && err == nil {

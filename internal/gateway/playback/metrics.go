@@ -14,6 +14,8 @@ type metrics struct {
 	limitedSegments, pacedSegments           prometheus.Counter
 	cacheOutcomes                            [segmentcache.Hit + 1]prometheus.Counter // by segmentcache.Outcome
 
+	pictures, pictureOperations, pictureDiskBytes prometheus.Counter
+
 	delays *delays.Log
 
 	lookupSeconds, startupSeconds, segmentSeconds prometheus.Histogram
@@ -47,6 +49,10 @@ func newMetrics(s *Server) *metrics {
 			segmentcache.Coalesced: newCounter("cache_coalesced_total", "Objects shared with a read in progress."),
 			segmentcache.Hit:       newCounter("cache_hits_total", "Objects found in the cache."),
 		},
+		pictures:          newCounter("trick_play_pictures_total", "Pictures served for trick play."),
+		pictureOperations: newCounter("trick_play_disk_operations_total", "Disk operations for those pictures."),
+		pictureDiskBytes:  newCounter("trick_play_disk_bytes_total", "Bytes read from disks for those pictures."),
+
 		lookupSeconds:  newHistogram("lookup_seconds", "Catalog lookups of stream starts."),
 		startupSeconds: newHistogram("startup_seconds", "Time from a start until its first segment is ready."),
 		segmentSeconds: newHistogram("segment_seconds", "Time from a segment request until the segment is verified."),

@@ -8,6 +8,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/trickplay"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/shedding"
@@ -111,6 +112,7 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 	return &streamRequest{
 		server: s, body: s.Sender.NewBody(), request: request, version: version, resource: resource,
 		streamID: claims.StreamID, startedAt: now.Add(claims.ExpiresAt.Sub(s.Catalog.Now()) - s.StreamLifetime), arrivedAt: now, isForwarded: isForwarded,
+		isTrickPlay: trickplay.IsDerivedPath(version.Layout.Manifest, resourcePath),
 	}, nil
 }
 

@@ -34,7 +34,9 @@ func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
 
 func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) error {
 	entry := s.server.Cache.Join(s.request.Context(), audio, s.timing.Deadline)
-	if entry == nil {
+	if entry == nil && s.timing.IsScrubbing { // The player will not request the object's video.
+		return s.loadSmallRange(slice)
+	} else if entry == nil {
 		entry = s.waitForDelegatedAudio(audio)
 	}
 	if entry == nil {

@@ -25,6 +25,7 @@ type streamRequest struct {
 	arrivedAt    time.Time
 	isForwarded  bool
 	hasSentSlice bool
+	isTrickPlay  bool // The response is derived from resource.
 	resource     hls.Resource
 	timing       loadTiming
 	// The following fields describe the slice being loaded.
@@ -39,6 +40,13 @@ func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	if s.isForwarded {
 		defer s.cancelWhenCutOff()()
 	}
+	if s.isTrickPlay {
+		return s.serveTrickPlay(writer)
+	}
+	return s.serveStored(writer)
+}
+
+func (s *streamRequest) serveStored(writer http.ResponseWriter) error {
 	isCompressed := s.resource.Kind == hls.KindPlaylist && len(s.resource.Slices) <= 1 && response.NegotiateGzip(writer.Header(), s.request, s.resource.Size())
 	if !isCompressed && (len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0) {
 		// These may need only a part of the resource, or none.

@@ -66,17 +66,22 @@ func (b *Body) selectRange(offset, length int) {
 // Send answers request, honouring Range and conditional headers.
 func (b *Body) Send(writer http.ResponseWriter, request *http.Request) {
 	if header := request.Header; len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
-		_ = ServeRange(writer, request, int64(b.size), func(writer http.ResponseWriter, offset, length int64) error {
-			b.selectRange(int(offset), int(length))
-			writer.Header().Set("Content-Length", strconv.Itoa(b.size)) // ServeRange omits it for a compressed body.
-			b.Transmit(writer, request)
-			return nil
-		})
+		_ = b.SendRange(writer, request)
 		return
 	}
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(b.size)}
 	writer.Header()["Accept-Ranges"] = acceptRanges
 	b.Transmit(writer, request)
+}
+
+// SendRange is Send without its fast path. It also answers HEAD.
+func (b *Body) SendRange(writer http.ResponseWriter, request *http.Request) error {
+	return ServeRange(writer, request, int64(b.size), func(writer http.ResponseWriter, offset, length int64) error {
+		b.selectRange(int(offset), int(length))
+		writer.Header().Set("Content-Length", strconv.Itoa(b.size)) // ServeRange omits it for a compressed body.
+		b.Transmit(writer, request)
+		return nil
+	})
 }
 
 // Transmit writes the body and releases it. A slow viewer holds it only within the bounds of spill.go.
