@@ -895,6 +895,27 @@ paths:
         "2XX": {description: The repair delay applies again.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/catalog/members:
+    get:
+      operationId: getCatalogMembers
+      summary: List the metadata members, their shards, and the progress of a change
+      responses:
+        "200":
+          description: The members that are planned or still hold a shard.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogMembers"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: changeCatalogMembers
+      summary: Add or remove metadata members, or set how many hold each shard
+      description: Needs a token with full access. 409 if a new member does not answer, or a node is not upgraded. It may replace a change in progress.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CatalogMembersChange"}}}
+      responses:
+        "202": {description: "The members carry out the change, also after a crash. It is complete once pending_steps is empty."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes/{name}/injection:
     parameters: [{$ref: "#/components/parameters/NodeName"}]
     put:
@@ -1517,6 +1538,31 @@ components:
         hiccup_probability: {type: number}
         hiccup_ms: {type: number}
         bytes_per_second: {type: number, description: Absent if the time does not depend on the size.}
+    CatalogMembers:
+      type: object
+      required: [members, replicas_per_shard, pending_steps]
+      properties:
+        members:
+          type: array
+          items:
+            type: object
+            required: [name, address, shards, planned_shards]
+            properties:
+              name: {type: string}
+              address: {type: string}
+              shards: {type: array, items: {type: integer}, description: Those in which it votes.}
+              planned_shards: {type: array, items: {type: integer}}
+        replicas_per_shard: {type: integer, description: 0 if every member holds every shard.}
+        pending_steps: {type: array, items: {type: string}, description: The next step of each shard that lacks its planned members.}
+    CatalogMembersChange:
+      type: object
+      properties:
+        add:
+          type: array
+          description: Running metadata processes.
+          items: {type: object, required: [name, address], properties: {name: {type: string}, address: {type: string}}}
+        remove: {type: array, items: {type: string}, description: They may be down. At least 3 members must remain.}
+        replicas_per_shard: {type: integer, description: "3 or more, or 0 for all members. Unchanged if absent."}
     Injection:
       description: An artificial ServiceModel. The properties from seek_ms on apply only with bytes_per_second.
       type: object

@@ -31,6 +31,7 @@ type catalogCommand struct {
 	Init        catalogInitCommand        `cmd:"" help:"Prepare one metadata member's data directory for a new cluster, or for a restore."`
 	Create      catalogCreateCommand      `cmd:"" help:"Open an empty, closed catalog as that of a new cluster."`
 	Status      catalogStatusCommand      `cmd:"" help:"Show every member's replica of every shard."`
+	Members     catalogMembersCommand     `cmd:"" help:"Show or change the metadata members and their shards, while the cluster serves."`
 	Backup      catalogBackupCommand      `cmd:"" help:"Write the catalog of a running cluster to a file."`
 	Restore     catalogRestoreCommand     `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
 	Recover     catalogRecoverCommand     `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
@@ -103,10 +104,11 @@ type catalogStatusCommand struct {
 }
 
 func (c *catalogStatusCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		statuses, _ := store.ProbeMembers(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity)
-		return c.printStatuses(os.Stdout, statuses)
-	})
+	identity, err := credentials.Load(c.Credentials)
+	if err != nil {
+		return err
+	}
+	return c.printStatuses(os.Stdout, kv.SurveyCluster(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity).ListMemberStatuses())
 }
 
 // printStatuses returns an error unless all members serve.
@@ -128,6 +130,9 @@ func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []kv.Mem
 			continue
 		}
 		for index, shard := range status.Shards {
+			if shard.IsNonVoter && !shard.Started {
+				continue
+			}
 			if shard.IsOverQuota { // This is no error, because the rolling restart that ends it waits for this command's success.
 				shard.Detail += "; is near its quota and refuses uploads"
 			}

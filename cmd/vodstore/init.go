@@ -5,10 +5,9 @@ package main
 import (
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 
-	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/membership"
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -26,7 +25,7 @@ func (c *initCommand) Run() error {
 		return fmt.Errorf("--expected-videos is %d, expected 0 to %d", c.ExpectedVideos, maxExpectedVideos)
 	}
 	shardCount := server.CountShards(c.ExpectedVideos)
-	members, err := parseMembers(c.Metadata, shardCount)
+	members, err := parseMembers("--metadata", c.Metadata, shardCount)
 	if err != nil {
 		return err
 	}
@@ -40,33 +39,17 @@ func (c *initCommand) Run() error {
 	return nil
 }
 
-// parseMembers refuses the members that could not start, because the list is fixed for the life of the cluster.
-func parseMembers(texts []string, shardCount int) ([]credentials.Member, error) {
+// parseMembers refuses the members that could not start.
+func parseMembers(flag string, texts []string, shardCount int) ([]credentials.Member, error) {
 	var members []credentials.Member
-	nameByAddress := map[string]string{}
 	for _, text := range texts {
 		name, address, _ := strings.Cut(strings.TrimSpace(text), "=")
 		if host, _, err := net.SplitHostPort(address); err != nil || host == "" || name == "" {
-			return nil, fmt.Errorf("invalid --metadata %q: expected NAME=HOST:PORT", text)
-		}
-		if slices.ContainsFunc(members, func(member credentials.Member) bool { return member.Name == name }) {
-			return nil, fmt.Errorf("--metadata %q repeats a name", text)
-		}
-		addresses := []string{address}
-		for shardIndex := range shardCount {
-			shard, err := kv.GetShardAddresses(address, shardIndex)
-			if err != nil {
-				return nil, err
-			}
-			addresses = append(addresses, shard.Client, shard.Peer)
-		}
-		for _, used := range addresses {
-			if other := nameByAddress[used]; other != "" {
-				return nil, fmt.Errorf("%s and %s would both listen on %s: each member uses its port and the next %d", other, name, used, 2*shardCount)
-			}
-			nameByAddress[used] = name
+			return nil, fmt.Errorf("invalid %s %q: expected NAME=HOST:PORT", flag, text)
+		} else if credentials.FindMember(members, name) >= 0 {
+			return nil, fmt.Errorf("%s %q repeats a name", flag, text)
 		}
 		members = append(members, credentials.Member{Name: name, Address: address})
 	}
-	return members, nil
+	return members, membership.CheckAddresses(members, shardCount)
 }

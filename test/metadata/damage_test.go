@@ -184,10 +184,9 @@ func TestScrubFindsDamageThatNoReadTouches(t *testing.T) {
 func (f *damageFixture) findStartOrder() []int {
 	positions := make([]control.LogPosition, len(f.processes))
 	for index := range positions {
-		files, err := etcdadapter.NewFiles(f.identity, index, 0, f.getDataDirectory(index))
+		state, err := etcdadapter.NewFiles(f.identity.Identity, f.identity.Members[index].Name, 0, f.getDataDirectory(index)).ReadState()
 		require.NoError(f.t, err)
-		positions[index], _, err = files.ReadPosition()
-		require.NoError(f.t, err)
+		positions[index] = state.Position
 	}
 	return slices.SortedStableFunc(slices.Values(f.listAll()), func(a, b int) int { return positions[b].Compare(positions[a]) })
 }

@@ -42,6 +42,8 @@ type memberGroup struct {
 	httpClient *http.Client
 	processes  []*exec.Cmd
 	flags      []string
+	// joiners follow the members of the identity, which does not list them.
+	joiners []credentials.Member
 	// credentialOverrides gives a member a credentials directory of its own.
 	credentialOverrides map[int]string
 }
@@ -93,7 +95,11 @@ func (g *memberGroup) listAll() (indexes []int) {
 }
 
 func (g *memberGroup) getDataDirectory(index int) string {
-	return filepath.Join(g.directory, g.identity.Members[index].Name)
+	return filepath.Join(g.directory, g.listMembers()[index].Name)
+}
+
+func (g *memberGroup) listMembers() []credentials.Member {
+	return slices.Concat(g.identity.Members, g.joiners)
 }
 
 // runCatalogCommand runs `vodstore catalog` and returns its output.
@@ -123,9 +129,12 @@ func (g *memberGroup) start(indexes ...int) {
 		if !isOverridden {
 			credentialsDirectory = g.identity.Directory
 		}
-		member := g.identity.Members[index]
+		member := g.listMembers()[index]
 		process := exec.Command(g.executable, append([]string{"metadata", "--name", member.Name, "--listen", member.Address,
 			"--credentials", credentialsDirectory, "--data-dir", g.getDataDirectory(index)}, g.flags...)...)
+		if index >= len(g.identity.Members) {
+			process.Args = append(process.Args, "--join")
+		}
 		process.Stdout, process.Stderr = log, log
 		require.NoError(g.t, process.Start())
 		require.NoError(g.t, log.Close())
@@ -169,7 +178,7 @@ func (g *memberGroup) checkLogs() {
 }
 
 func (g *memberGroup) getStatuses() []kv.MemberStatus {
-	return kv.GetMemberStatuses(g.t.Context(), g.httpClient, g.identity.Identity)
+	return kv.GetMemberStatuses(g.t.Context(), g.httpClient, credentials.Identity{ShardCount: g.identity.ShardCount, Members: g.listMembers()})
 }
 
 func (g *memberGroup) waitUntil(timeout time.Duration, description string, condition func([]kv.MemberStatus) bool) {

@@ -16,9 +16,9 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/backup"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
-	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // countRecords reads shard 0 through one member, without the client's hedging.
@@ -51,12 +51,15 @@ func TestIsolatedFollowerAnswersNoStaleRead(t *testing.T) {
 	g.commitVideos()
 	count, err := countRecords(t.Context(), member, 500*time.Millisecond)
 	require.Equal(t, codes.DeadlineExceeded, status.Code(err), "count is %d", count)
-	isolated, err := credentials.Load(g.identity.Directory)
+	endpoints, err := kv.ListEndpoints(g.identity)
 	require.NoError(t, err)
-	isolated.Members = isolated.Members[follower : follower+1]
+	endpoints.Shards[0] = endpoints.Shards[0][follower : follower+1]
+	isolated, err := catalog.Connect(endpoints) // A client from catalog.Open would find the other members.
+	require.NoError(t, err)
+	defer isolated.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	_, err = catalogtest.Open(t, isolated).GetVideo(ctx, "absent")
+	_, err = isolated.GetVideo(ctx, "absent")
 	require.Error(t, err)
 	require.NotErrorIs(t, err, kv.ErrNotFound)
 	network.isolate(-1)

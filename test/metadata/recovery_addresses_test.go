@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
@@ -43,6 +44,6 @@ func TestRunningClientFollowsAMemberToItsNewAddress(t *testing.T) {
 	g.startAndWait(0)
 	_, err = client.GetVideo(t.Context(), records[0].ID)
 	require.NoError(t, err)
-	_, isAvailable := client.ProbeMembers(t.Context(), g.httpClient, loadedEarlier)
+	isAvailable := kv.SurveyCluster(t.Context(), g.httpClient, loadedEarlier).IsAvailable()
 	require.True(t, isAvailable)
 }

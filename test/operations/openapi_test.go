@@ -57,7 +57,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
 		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.BucketList{}, api.StagedPrefixList{}, api.CommitRequest{}, api.Site{}, api.SnapshotResultList{},
-		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
+		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}, api.CatalogMembers{}, api.CatalogMembersChange{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
 	}
@@ -173,6 +173,8 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	stored := call("getStoredVersion", http.StatusOK, "?version="+record.Version, "")
 	call("putStoredVersion", http.StatusBadRequest, "", string(stored.body), "Content-Type", "application/octet-stream")
 
+	call("getCatalogMembers", http.StatusOK, "", "")
+	call("changeCatalogMembers", http.StatusNotFound, "", `{"remove": ["absent"]}`)
 	call("listDelays", http.StatusOK, "", "")
 	call("drainDisk", http.StatusBadRequest, "?path=relative", "")
 	call("undrainDisk", http.StatusNoContent, "?path=/absent", "")

@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/membership"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -17,19 +18,24 @@ import (
 
 // memberReport is the state of the metadata members.
 type memberReport struct {
-	statuses    []kv.MemberStatus
-	isAvailable bool
-	catalogErr  error
+	statuses     []kv.MemberStatus
+	isAvailable  bool
+	catalogErr   error
+	pendingSteps []string // of a change of members
 	// isRebuildReported means that the leading controller has a condition for the rebuild.
 	isRebuildReported bool
 }
 
 func (s *Server) loadMemberReport(ctx context.Context) (report memberReport) {
-	report.statuses, report.isAvailable = s.Catalog.ProbeMembers(ctx, s.Node.Client, s.Node.Credentials)
+	survey := kv.SurveyCluster(ctx, s.Node.Client, s.Node.Credentials)
+	report.statuses, report.isAvailable = survey.ListMemberStatuses(), survey.IsAvailable()
 	if report.isAvailable {
 		ctx, cancel := context.WithTimeout(ctx, RebuildCheckTimeout)
 		defer cancel()
 		report.catalogErr = s.Catalog.CheckComplete(ctx)
+		if plan, _, err := membership.ReadPlan(ctx, s.Catalog.Store); err == nil && plan != nil {
+			report.pendingSteps = membership.Describe(plan, survey).PendingSteps
+		}
 	}
 	return report
 }
@@ -78,6 +84,9 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 			condition.Level, condition.Message = api.HealthCritical, "uploads and deletes fail with "+condition.Message
 		}
 		conditions = append(conditions, condition)
+	}
+	if len(r.pendingSteps) > 0 {
+		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the metadata members are being changed: " + r.pendingSteps[0]})
 	}
 	conditions.AddNodes(damaged, "metadata member has found damage on its disk", "metadata members have found damage on their disks")
 	switch {

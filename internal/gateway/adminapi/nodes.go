@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Server) isMetadataMember(name string) bool {
-	return slices.ContainsFunc(s.Node.Credentials.Members, func(member credentials.Member) bool { return member.Name == name })
+	return credentials.FindMember(s.Node.Credentials.ReloadIdentity().Members, name) >= 0
 }
 
 // checkNotMetadataMember accepts a member's name if a node of another role has registered under it.
@@ -74,7 +74,7 @@ func (s *Server) RemoveNode(writer http.ResponseWriter, request *http.Request) e
 		if err = s.removeUnreadNode(request.Context(), name); err == nil {
 			writer.WriteHeader(http.StatusNoContent)
 		} else if errors.Is(err, kv.ErrNotFound) && s.isMetadataMember(name) {
-			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which can be replaced but not removed", name)
+			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which only vodstore catalog members removes", name)
 		}
 		return err
 	} else if err != nil {

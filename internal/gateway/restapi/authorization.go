@@ -43,7 +43,7 @@ var patternsByScope = map[credentials.Scope][]string{
 		"/v1/buckets", "/v1/buckets/{bucket}", "/v1/buckets/{bucket}/staged",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/disk-drain", "/v1/nodes/{name}/injection",
 		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/delays", "/v1/view-counts", "/v1/trash", "/v1/changes",
-		"/v1/site", "/v1/site/promote", "/v1/site/demote", "DELETE /v1/mirror/progress",
+		"/v1/site", "/v1/site/promote", "/v1/site/demote", "DELETE /v1/mirror/progress", "GET /v1/catalog/members",
 	},
 	credentials.ScopeMirror: {
 		"GET /v1/videos", "/v1/changes", "/v1/site", "/v1/site/demote", "/v1/mirror/progress", "/v1/mirror/snapshots", "/v1/mirror/videos/{id}",

@@ -81,6 +81,9 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"PUT /v1/zones/{zone}/maintenance":    s.writeSettingOnce(http.StatusOK, s.Admin.StartMaintenance),
 		"DELETE /v1/zones/{zone}/maintenance": s.writeSettingOnce(http.StatusNoContent, s.Admin.EndMaintenance),
 
+		"GET /v1/catalog/members":   s.Admin.GetCatalogMembers,
+		"PATCH /v1/catalog/members": s.writeSettingOnce(http.StatusAccepted, s.Admin.ChangeCatalogMembers),
+
 		"GET /v1/origins":                                  s.listOrigins,
 		"PUT /v1/origins":                                  s.putOrigin,
 		"GET /v1/derived-id":                               getDerivedID,

@@ -117,7 +117,8 @@ func beginRestore(ctx context.Context, client *catalog.Catalog, marker string) e
 		err = client.ForEachShard(ctx, func(ctx context.Context, shard *kv.Shard) error {
 			return shard.ScanRange(ctx, kv.Range{Start: schema.FirstKey, End: schema.LastKey}, func(entry *mvccpb.KeyValue) error {
 				// A gateway that kept running stores receipts there, which the new incarnation drops, or names a shard that it had read.
-				if key := string(entry.Key); strings.HasPrefix(key, schema.UploadPrefix) || strings.HasPrefix(key, schema.UsedRequestPrefix) || strings.HasPrefix(key, schema.OpenedShardPrefix) {
+				if key := string(entry.Key); strings.HasPrefix(key, schema.UploadPrefix) || strings.HasPrefix(key, schema.UsedRequestPrefix) || strings.HasPrefix(key, schema.OpenedShardPrefix) ||
+					key == schema.MemberPlanKey { // The shards may be spread over more members first.
 					return nil
 				}
 				return newNotEmptyError(shard, entry)

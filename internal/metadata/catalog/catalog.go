@@ -38,6 +38,7 @@ func Open(cluster *credentials.Credentials) (*Catalog, error) {
 	if err == nil {
 		catalog.confirmsShards = true
 		catalog.credentials, catalog.memberClient = cluster, control.NewHTTPClient(cluster.NewTLSConfig())
+		catalog.FollowLayout(catalog.memberClient, cluster)
 	}
 	return catalog, err
 }

@@ -48,7 +48,7 @@ func (c *Catalog) CheckNotReplaced(ctx context.Context) error {
 	defer cancel()
 	for {
 		var failures []error
-		statuses := kv.GetMemberStatuses(ctx, c.memberClient, c.credentials.ReloadIdentity())
+		statuses := kv.SurveyCluster(ctx, c.memberClient, c.credentials).ListMemberStatuses()
 		for _, status := range statuses {
 			if status.Err != nil {
 				failures = append(failures, status.Err)

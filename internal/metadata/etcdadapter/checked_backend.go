@@ -2,7 +2,6 @@ package etcdadapter
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"runtime/debug"
 	"sync"
@@ -20,7 +19,6 @@ import (
 // disk stops a replica and does not change its answers. See journal/bugs/diverged_member_loses_uploads.md.
 type checkedBackend struct {
 	backend.Backend
-	files  *Files
 	table  *checksumTable
 	damage *damageReport
 	// discardsCommits is set once a write has met damage, because its result may be wrong under a valid checksum.
@@ -68,8 +66,8 @@ func (absentBucketHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Fi
 }
 
 // newCheckedBackend makes each later commit of database store the checksum of table.
-func newCheckedBackend(database backend.Backend, files *Files, table *checksumTable, damage *damageReport) *checkedBackend {
-	checked := &checkedBackend{Backend: database, files: files, table: table, damage: damage}
+func newCheckedBackend(database backend.Backend, table *checksumTable, damage *damageReport) *checkedBackend {
+	checked := &checkedBackend{Backend: database, table: table, damage: damage}
 	database.BatchTx().LockOutsideApply()
 	defer database.BatchTx().Unlock()
 	hooks := getPrivateField[backend.Hooks](database, "hooks")
@@ -93,10 +91,9 @@ func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter)
 }
 
 func (b *checkedBackend) putChecksum(transaction backend.UnsafeReadWriter) {
-	member := b.files.members[0]
 	if pending := *getPrivateField[*bolt.Tx](transaction, "tx"); pending != nil {
 		newPathChecker(pending).checkRange(openCheckedBucket(pending, schema.Meta.Name()), nil, []byte{0xff}, 0)
-		checkWritePath(pending, schema.Members.Name(), schema.BackendMemberKey(member.ID))
+		newPathChecker(pending).checkRange(openCheckedBucket(pending, schema.Members.Name()), nil, []byte{0xff}, 0)
 	}
 	if b.etcdHooks != nil {
 		b.etcdHooks.OnPreCommitUnsafe(transaction)
@@ -106,8 +103,9 @@ func (b *checkedBackend) putChecksum(transaction backend.UnsafeReadWriter) {
 	if cause := b.divergence.cause.Load(); cause != nil {
 		checksum.Damage = (*cause).Error()
 	}
-	value, _ := json.Marshal(memberEntry{*member, &checksum}) // Strings and integers cannot fail.
-	transaction.UnsafePut(schema.Members, schema.BackendMemberKey(member.ID), value)
+	if err := storeChecksum(transaction, &checksum); err != nil {
+		b.reportApplyDamage(err)
+	}
 }
 
 func (b *checkedBackend) reportApplyDamage(cause error) {

@@ -31,9 +31,8 @@ var (
 
 func newTestFiles(t *testing.T, shardIndex int) *Files {
 	identity := &credentials.Credentials{Identity: credentials.Identity{Members: []credentials.Member{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}}}}
-	files, err := NewFiles(identity, 0, shardIndex, t.TempDir())
-	require.NoError(t, err)
-	require.NoError(t, files.Install(nil, 0))
+	files := NewFiles(identity.Identity, "a", shardIndex, t.TempDir())
+	require.NoError(t, files.Install(nil, 0, files.NewInitialConfiguration()))
 	return files
 }
 
@@ -159,7 +158,7 @@ func TestInstallAcceptsOnlyIntactContent(t *testing.T) {
 			for index := range max(*damageCount, pageCount) {
 				image, offset := bytes.Clone(images[len(images)-1]), index%pageCount*pageBytes
 				copy(image[offset:], buildDamagedPage(random, damagePage, offset, image, images[:len(images)-1]))
-				if err := files.Install(bytes.NewReader(image), uint64(len(images))); err != nil {
+				if err := files.Install(bytes.NewReader(image), uint64(len(images)), nil); err != nil {
 					require.ErrorAs(t, err, new(*DamageError))
 					refusedCount++
 					continue
@@ -181,10 +180,10 @@ func TestInstallRefusesTruncatedDatabaseAndOtherShard(t *testing.T) {
 	image := writeHistory(t, database, store)[0]
 	closeStore()
 	for _, length := range []int{0, 100, pageBytes, 2 * pageBytes, len(image) / 2} {
-		require.ErrorAs(t, files.Install(bytes.NewReader(image[:length]), 0), new(*DamageError), "length %d", length)
+		require.ErrorAs(t, files.Install(bytes.NewReader(image[:length]), 0, nil), new(*DamageError), "length %d", length)
 	}
-	require.ErrorAs(t, newTestFiles(t, 1).Install(bytes.NewReader(image), 0), new(*DamageError))
-	require.NoError(t, files.Install(bytes.NewReader(image), 0))
+	require.ErrorAs(t, newTestFiles(t, 1).Install(bytes.NewReader(image), 0, nil), new(*DamageError))
+	require.NoError(t, files.Install(bytes.NewReader(image), 0, nil))
 }
 
 // mayFormCycle reports whether page, at offset in a tree of 2 levels, is a branch above a branch.
@@ -246,15 +245,17 @@ func TestOpenDatabaseGivesRightContentOrReportsDamage(t *testing.T) {
 func TestDatabaseChangedByReleaseWithoutChecksumsIsAccepted(t *testing.T) {
 	files := newTestFiles(t, 0)
 	database := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(files.Directory))
-	for _, member := range files.members {
+	for _, replica := range files.NewInitialConfiguration().Replicas {
+		member, err := files.newEtcdMember(replica)
+		require.NoError(t, err)
 		schema.NewMembershipBackend(zap.NewNop(), database).MustSaveMemberToBackend(member)
 	}
 	store := loadStore(database)
 	writeHistory(t, database, store)
 	require.NoError(t, errors.Join(store.Close(), database.Close()))
-	table, err := files.prepareStart()
+	content, err := files.prepareStart(nil)
 	require.NoError(t, err)
-	require.NotEmpty(t, table.entries)
+	require.NotEmpty(t, content.table.entries)
 }
 
 func TestStartFinishesInterruptedCompaction(t *testing.T) {
@@ -268,9 +269,9 @@ func TestStartFinishesInterruptedCompaction(t *testing.T) {
 			compactStore(t, store, store.Rev())
 		}
 		closeStore()
-		table, err := files.prepareStart()
+		content, err := files.prepareStart(nil)
 		require.NoError(t, err)
-		checksums = append(checksums, table.content)
+		checksums = append(checksums, content.table.content)
 	}
 	require.Equal(t, checksums[0], checksums[1])
 }

@@ -1,6 +1,7 @@
 package etcdadapter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,16 +11,14 @@ import (
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -41,65 +40,88 @@ func init() {
 
 // Files is the etcd data directory of one replica: a database and a write-ahead log.
 type Files struct {
-	Directory string
-	clusterID uint64
-	// members are the shard's voters. Their IDs derive from their names and never change.
-	members []*membership.Member
-	self    *membership.Member
+	Directory  string
+	clusterID  uint64
+	identity   credentials.Identity
+	name       string // of the member
+	shardIndex int
 }
 
-// NewFiles describes one member's replica of one shard. It performs no I/O.
-func NewFiles(identity *credentials.Credentials, memberIndex, shardIndex int, dataDirectory string) (*Files, error) {
+// NewFiles describes the replica of one shard on the member name. It performs no I/O.
+func NewFiles(identity credentials.Identity, name string, shardIndex int, dataDirectory string) *Files {
 	shardName := fmt.Sprintf("shard-%03d", shardIndex)
-	files := &Files{Directory: filepath.Join(dataDirectory, shardName), clusterID: xxh3.HashString(identity.ClusterID + "/" + shardName)}
-	for _, member := range identity.Members {
-		addresses, err := kv.GetShardAddresses(member.Address, shardIndex)
-		if err != nil {
-			return nil, err
-		}
-		files.members = append(files.members, &membership.Member{
-			ID:             types.ID(xxh3.HashStringSeed(member.Name, files.clusterID)),
-			RaftAttributes: membership.RaftAttributes{PeerURLs: []string{"https://" + addresses.Peer}},
-			Attributes:     membership.Attributes{Name: member.Name, ClientURLs: []string{"https://" + addresses.Client}},
-		})
+	return &Files{
+		Directory: filepath.Join(dataDirectory, shardName), clusterID: xxh3.HashString(identity.ClusterID + "/" + shardName),
+		identity: identity, name: name, shardIndex: shardIndex,
 	}
-	files.self = files.members[memberIndex]
-	return files, nil
 }
 
-// ReadPosition returns the end of the log, or the zero position if there is no replica. hasCommits
-// means that a majority has held more than an empty replica does.
-func (f *Files) ReadPosition() (position control.LogPosition, hasCommits bool, err error) {
+// DiskState describes a stopped replica. It is zero if there is none.
+type DiskState struct {
+	Position control.LogPosition // the end of the log
+	// HasCommits means that a majority has held more than an empty replica does.
+	HasCommits bool
+	ReplicaID  uint64
+	// Configuration includes the committed changes in the log. It is nil if the database is unreadable.
+	Configuration *control.ShardConfiguration
+}
+
+// ReadState returns an error if the log is unreadable.
+func (f *Files) ReadState() (DiskState, error) {
 	logDirectory := datadir.ToWALDir(f.Directory)
 	if _, err := os.Stat(datadir.ToBackendFileName(f.Directory)); errors.Is(err, fs.ErrNotExist) {
-		return control.LogPosition{}, false, nil
+		return DiskState{}, nil
 	}
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), logDirectory)
 	if err != nil || len(snapshots) == 0 {
-		return control.LogPosition{}, false, err
+		return DiskState{}, err
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), logDirectory, snapshot)
 	if err != nil {
-		return control.LogPosition{}, false, err
+		return DiskState{}, err
 	}
 	defer log.Close()
-	_, state, entries, err := log.ReadAll()
-	if err != nil {
-		return control.LogPosition{}, false, err
+	encodedHeader, hardState, entries, err := log.ReadAll()
+	var header pb.Metadata
+	if err = cmp.Or(err, proto.Unmarshal(encodedHeader, &header)); err != nil {
+		return DiskState{}, err
 	}
-	hasCommits = state.GetCommit() > initialPosition.Index
-	if len(entries) == 0 {
-		return control.LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, hasCommits, nil
+	state := DiskState{
+		Position:   control.LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()},
+		HasCommits: hardState.GetCommit() > initialPosition.Index, ReplicaID: header.GetNodeID(),
 	}
-	last := entries[len(entries)-1]
-	return control.LogPosition{Term: last.GetTerm(), Index: last.GetIndex()}, hasCommits, nil
+	stored := readStoredMembers(f.findDatabase(snapshot.GetIndex()))
+	for _, entry := range entries {
+		state.Position = control.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if stored != nil && entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() <= hardState.GetCommit() {
+			if err := stored.applyChange(entry.Data); err != nil {
+				return DiskState{}, err
+			}
+		}
+	}
+	if stored != nil && f.verifyMembers(stored) == nil {
+		state.Configuration = f.newConfiguration(stored)
+	}
+	return state, nil
+}
+
+// Remove deletes the replica. After a crash it is whole or absent.
+func (f *Files) Remove() error {
+	replaced := f.Directory + ".old"
+	if err := os.RemoveAll(replaced); err != nil {
+		return err
+	} else if err := os.Rename(f.Directory, replaced); err != nil {
+		return err
+	}
+	return errors.Join(fsync.SyncPaths(filepath.Dir(f.Directory)), os.RemoveAll(replaced))
 }
 
 // Install replaces the replica by one that holds database, a snapshot from another member, or an
 // empty catalog if database is nil. After a crash the replica is the old one, the new one or absent.
 // A snapshot that is damaged or has not applied minIndex gives a *DamageError, and changes nothing.
-func (f *Files) Install(database io.Reader, minIndex uint64) error {
+// committed is as in prepareDatabase.
+func (f *Files) Install(database io.Reader, minIndex uint64, committed *control.ShardConfiguration) error {
 	staging, replaced := f.Directory+".new", f.Directory+".old"
 	if err := errors.Join(os.RemoveAll(staging), os.RemoveAll(replaced), os.MkdirAll(datadir.ToSnapDir(staging), 0o700)); err != nil {
 		return err
@@ -110,11 +132,11 @@ func (f *Files) Install(database io.Reader, minIndex uint64) error {
 			return err
 		}
 	}
-	_, position, err := f.prepareDatabase(datadir.ToBackendFileName(staging), minIndex)
+	content, err := f.prepareDatabase(datadir.ToBackendFileName(staging), minIndex, committed)
 	if err != nil {
 		return err
 	}
-	if err := f.writeLog(staging, position); err != nil {
+	if err := f.writeLog(staging, content.applied, f.newConfiguration(&content.members)); err != nil {
 		return err
 	}
 	if err := fsync.SyncPaths(datadir.ToSnapDir(staging), datadir.ToMemberDir(staging), staging); err != nil {
@@ -142,22 +164,14 @@ func writeFile(path string, content io.Reader) error {
 }
 
 // writeLog creates a log that starts with a snapshot at position.
-func (f *Files) writeLog(directory string, position control.LogPosition) error {
-	header := pbutil.MustMarshalMessage(&pb.Metadata{NodeID: new(uint64(f.self.ID)), ClusterID: &f.clusterID})
+func (f *Files) writeLog(directory string, position control.LogPosition, configuration *control.ShardConfiguration) error {
+	header := pbutil.MustMarshalMessage(&pb.Metadata{NodeID: new(configuration.FindReplica(f.name).ID), ClusterID: &f.clusterID})
 	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(directory), header)
 	if err != nil {
 		return err
 	}
 	return errors.Join(
-		log.SaveSnapshot(&walpb.Snapshot{Index: &position.Index, Term: &position.Term, ConfState: f.getConfState()}),
+		log.SaveSnapshot(&walpb.Snapshot{Index: &position.Index, Term: &position.Term, ConfState: newConfState(configuration)}),
 		log.Save(&raftpb.HardState{Term: &position.Term, Commit: &position.Index}, nil),
 		log.Close())
-}
-
-func (f *Files) getConfState() *raftpb.ConfState {
-	state := &raftpb.ConfState{}
-	for _, member := range f.members {
-		state.Voters = append(state.Voters, uint64(member.ID))
-	}
-	return state
 }

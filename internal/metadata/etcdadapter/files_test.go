@@ -15,7 +15,7 @@ func TestFailedCopyLeavesNoFiles(t *testing.T) {
 	dataDirectory := t.TempDir()
 	files := &Files{Directory: filepath.Join(dataDirectory, "shard-000")}
 	truncated := io.MultiReader(bytes.NewReader(make([]byte, syncIntervalBytes)), iotest.ErrReader(io.ErrUnexpectedEOF))
-	require.ErrorIs(t, files.Install(truncated, 0), io.ErrUnexpectedEOF)
+	require.ErrorIs(t, files.Install(truncated, 0, nil), io.ErrUnexpectedEOF)
 	entries, err := os.ReadDir(dataDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)

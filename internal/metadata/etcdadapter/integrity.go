@@ -17,7 +17,7 @@ import (
 
 // installChecks puts a checkedBackend below the key-value store of a server that has not started.
 func (s *Server) installChecks(table *checksumTable) {
-	checked, store := newCheckedBackend(s.etcd.Backend(), s.files, table, &s.damage), s.etcd.KV()
+	checked, store := newCheckedBackend(s.etcd.Backend(), table, &s.damage), s.etcd.KV()
 	s.database.Store(checked)
 	*getPrivateField[backend.Backend](store, "store", "b") = checked
 	*getPrivateField[mvcc.WatchableKV](s.etcd, "kv") = checkedStore{store, s}
@@ -51,14 +51,14 @@ func (c checkedStore) Restore(database backend.Backend) error {
 	if err != nil {
 		return err
 	}
-	checked := newCheckedBackend(database, c.server.files, table, &c.server.damage)
+	checked := newCheckedBackend(database, table, &c.server.damage)
 	c.server.database.Store(checked)
 	return c.WatchableKV.Restore(checked)
 }
 
 func (s *Server) verifyBackend(ctx context.Context, database backend.Backend) (*checksumTable, error) {
-	table, _, err := s.files.verifyDatabase(ctx, *getPrivateField[*bolt.DB](database, "db")) // Backend.Snapshot would commit.
-	return table, err
+	content, err := s.files.verifyDatabase(ctx, *getPrivateField[*bolt.DB](database, "db")) // Backend.Snapshot would commit.
+	return &content.table, err
 }
 
 // Scrub verifies the whole database. GetDamage has the result.

@@ -20,7 +20,7 @@ func (c *Config) newEtcdLogger() *zap.Logger {
 	format := zap.NewProductionEncoderConfig()
 	format.TimeKey, format.EncodeTime, format.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
 	core := cancellationFilter{zapcore.NewCore(zapcore.NewJSONEncoder(format), zapcore.Lock(os.Stderr), level)}
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", c.Files.self.Name), zap.Int("shard", c.ShardIndex))
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", c.Files.name), zap.Int("shard", c.ShardIndex))
 }
 
 // cancellationFilter drops the errors that etcd logs when a client cancels a hedged read.

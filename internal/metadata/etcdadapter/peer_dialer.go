@@ -23,10 +23,10 @@ func (s *Server) installPeerDialer(config *Config) {
 		replacement := (*field).(*http.Transport).Clone()
 		replacement.DialContext = newPeerDialer(s.etcd.Cfg.PeerDialTimeout()).DialContext
 		replacement.TLSClientConfig.Time = config.Node.Credentials.GetVerificationTime
-		*field, s.peerTransports = peerTransport{replacement, config}, append(s.peerTransports, replacement)
+		*field, s.peerTransports = peerTransport{replacement, s, config.Peers}, append(s.peerTransports, replacement)
 	}
-	for _, member := range s.files.members {
-		if member != s.files.self {
+	for _, member := range s.etcd.Cluster().Members() {
+		if member.ID != s.etcd.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)
 		}
 	}

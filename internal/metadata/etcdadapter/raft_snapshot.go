@@ -63,7 +63,7 @@ func (f *Files) receiveRaftSnapshot(body io.Reader, path string) (message *bytes
 	if err := writeFile(path, body); err != nil {
 		return nil, nil, err
 	}
-	if _, _, err := f.prepareDatabase(path, decoded.GetSnapshot().GetMetadata().GetIndex()); err != nil {
+	if _, err := f.prepareDatabase(path, decoded.GetSnapshot().GetMetadata().GetIndex(), nil); err != nil {
 		return nil, nil, err
 	}
 	database, err = os.Open(path)

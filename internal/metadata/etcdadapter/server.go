@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
@@ -36,6 +37,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/fdlimit"
+	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -58,13 +60,15 @@ type Config struct {
 	LogLevel        slog.Level
 	RefusesClients  func() bool
 	Peers           PeerVerifier
-	quotaBytes      int64 // 0 selects QuotaBytes
+	Committed       *control.ShardConfiguration // as in Files.Install
+	quotaBytes      int64                       // 0 selects QuotaBytes
 }
 
 // Server is a running replica.
 type Server struct {
 	etcd           *etcdserver.EtcdServer
 	files          *Files
+	configuration  atomic.Pointer[control.ShardConfiguration] // the last result of GetConfiguration
 	database       atomic.Pointer[checkedBackend]
 	damage         damageReport
 	isOverQuota    atomic.Bool
@@ -81,16 +85,18 @@ type Server struct {
 // StartServer runs etcd on the replica's files. It opens only two listeners, both with mutual TLS;
 // etcd's HTTP gateway is not part of the binary. A damaged database gives a *DamageError.
 func StartServer(c Config) (*Server, error) {
-	table, err := c.Files.prepareStart()
+	content, err := c.Files.prepareStart(c.Committed)
 	if err != nil {
 		return nil, err
 	}
-	etcd, err := etcdserver.NewServer(c.newServerConfig())
+	configuration := c.Files.newConfiguration(&content.members)
+	etcd, err := etcdserver.NewServer(c.newServerConfig(content.members.byID[types.ID(configuration.FindReplica(c.Files.name).ID)]))
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{etcd: etcd, files: c.Files, refusesClients: c.RefusesClients, failures: make(chan error, 3)}
-	s.installChecks(table)
+	s.configuration.Store(configuration)
+	s.installChecks(&content.table)
 	s.installPeerDialer(&c)
 	etcd.Start()
 	peerListener, err := listenForPeers(c.Addresses.Peer)
@@ -109,7 +115,7 @@ func StartServer(c Config) (*Server, error) {
 	ctx, stopIndexing := context.WithCancel(context.Background())
 	s.stopIndexing = stopIndexing
 	s.indexing.Go(func() { nodes.run(ctx) })
-	s.peerServer = c.Node.NewHTTPServer(c.verifySenders(s.verifyRaftSnapshots(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))))
+	s.peerServer = c.Node.NewHTTPServer(s.verifySenders(c.Peers, s.verifyRaftSnapshots(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))))
 	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
 		grpc.ChainUnaryInterceptor(c.checkShardCount, s.refuseClientCall, s.describeStaleRead),
 		grpc.ChainStreamInterceptor(s.refuseClientStream, rangeStreamer{s, nodes}.intercept),
@@ -197,23 +203,24 @@ func (s *Server) Stop() {
 	}
 }
 
-func (c *Config) newServerConfig() config.ServerConfig {
+func (c *Config) newServerConfig(self *membership.Member) config.ServerConfig {
 	identity, logger := c.Node.Credentials, c.newEtcdLogger()
 	return config.ServerConfig{
-		Name:       c.Files.self.Name,
+		Name:       self.Name,
 		DataDir:    c.Files.Directory,
-		ClientURLs: types.MustNewURLs(c.Files.self.ClientURLs),
-		PeerURLs:   types.MustNewURLs(c.Files.self.PeerURLs),
+		ClientURLs: types.MustNewURLs(self.ClientURLs),
+		PeerURLs:   types.MustNewURLs(self.PeerURLs),
 		PeerTLSInfo: transport.TLSInfo{
 			CertFile: identity.Path(credentials.CertificateFile), KeyFile: identity.Path(credentials.KeyFile),
 			TrustedCAFile: identity.Path(credentials.AuthorityFile), ServerName: credentials.ServerName, MinVersion: tls.VersionTLS13,
 		},
 		Logger:            logger,
-		ServerFeatureGate: features.NewDefaultServerFeatureGate(c.Files.self.Name, logger),
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(self.Name, logger),
 
 		TickMs:        uint(c.ElectionTimeout.Milliseconds() / electionTicks),
 		ElectionTicks: electionTicks,
 		PreVote:       true,
+		MaxLearners:   math.MaxInt, // A refusal must not depend on other replicas: see applyChange.
 
 		QuotaBackendBytes:   cmp.Or(c.quotaBytes, QuotaBytes),
 		BackendFreelistType: bolt.FreelistMapType,

@@ -32,9 +32,8 @@ func newTestConfig(t *testing.T) Config {
 	require.NoError(t, err)
 	process, err := node.New(cluster.RoleMetadata, node.Config{Name: "a", Listen: anyPort, Credentials: identity.Directory})
 	require.NoError(t, err)
-	files, err := NewFiles(identity, 0, 0, t.TempDir())
-	require.NoError(t, err)
-	require.NoError(t, files.Install(nil, 0))
+	files := NewFiles(identity.Identity, "a", 0, t.TempDir())
+	require.NoError(t, files.Install(nil, 0, files.NewInitialConfiguration()))
 	return Config{
 		Node: process, Files: files, Addresses: kv.ShardAddresses{Client: anyPort, Peer: anyPort},
 		ElectionTimeout: 100 * time.Millisecond, RefusesClients: func() bool { return false },

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -18,7 +16,8 @@ const probeKey = "c/probe"
 
 // State is what a replica can report without waiting for its database.
 type State struct {
-	LeaderIndex        int // among the members; -1 without a leader
+	ReplicaID          uint64
+	LeaderID           uint64 // 0 without a leader
 	IsLeader           bool
 	Term, AppliedIndex uint64
 	DatabaseBytes      int64
@@ -29,8 +28,8 @@ type State struct {
 func (s *Server) GetState() State {
 	leader := s.etcd.Leader()
 	return State{
-		LeaderIndex: slices.IndexFunc(s.files.members, func(member *membership.Member) bool { return member.ID == leader }),
-		IsLeader:    leader == s.etcd.MemberID(), Term: s.etcd.Term(), AppliedIndex: s.etcd.AppliedIndex(), DatabaseBytes: s.etcd.Backend().Size(),
+		ReplicaID: uint64(s.etcd.MemberID()), LeaderID: uint64(leader),
+		IsLeader: leader == s.etcd.MemberID(), Term: s.etcd.Term(), AppliedIndex: s.etcd.AppliedIndex(), DatabaseBytes: s.etcd.Backend().Size(),
 		IsOverQuota: s.isOverQuota.Load(),
 	}
 }
@@ -60,9 +59,9 @@ func (s *Server) WaitForCommits(ctx context.Context) error {
 	return err
 }
 
-// RequestLeadership asks the leader to transfer the leadership to this replica.
-func (s *Server) RequestLeadership(ctx context.Context) error {
-	return s.etcd.MoveLeader(ctx, s.etcd.Lead(), uint64(s.etcd.MemberID()))
+// TransferLeadership asks the leader to transfer the leadership to the voter replicaID.
+func (s *Server) TransferLeadership(ctx context.Context, replicaID uint64) error {
+	return s.etcd.MoveLeader(ctx, s.etcd.Lead(), replicaID)
 }
 
 // ReadLocalKey returns the replica's possibly stale entry of key, or nil.

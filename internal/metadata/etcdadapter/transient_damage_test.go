@@ -58,5 +58,5 @@ func TestDivergenceIsStoredInTheDatabase(t *testing.T) {
 	server.SyncDatabase()
 	target := *server.files
 	target.Directory = t.TempDir()
-	require.ErrorContains(t, target.Install(bytes.NewReader(takeImage(t, server.etcd.Backend())), 0), "differs from the majority")
+	require.ErrorContains(t, target.Install(bytes.NewReader(takeImage(t, server.etcd.Backend())), 0, nil), "differs from the majority")
 }

@@ -9,12 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"syscall"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -36,47 +37,45 @@ type storedChecksum struct {
 // the field, and a release without checksums erases it before it changes the database.
 type memberEntry struct {
 	membership.Member
-	Checksum *storedChecksum `json:"vodstore_checksum"`
+	Checksum *storedChecksum `json:"vodstore_checksum,omitempty"`
 }
 
-// verifyFile reads the database at path, which must not be open. It returns its checksums and the
-// position that it has applied, or a *DamageError.
-func (f *Files) verifyFile(path string) (table *checksumTable, applied control.LogPosition, err error) {
+// verifyFile reads the database at path, which must not be open. A damaged one gives a *DamageError.
+func (f *Files) verifyFile(path string) (*databaseContent, error) {
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
-		return nil, applied, &DamageError{errors.New("the file is empty")}
+		return nil, &DamageError{errors.New("the file is empty")}
 	}
 	database, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true})
 	if code, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && code != syscall.EIO {
-		return nil, applied, err
+		return nil, err
 	} else if err != nil {
-		return nil, applied, &DamageError{err}
+		return nil, &DamageError{err}
 	}
 	defer database.Close()
 	return f.verifyDatabase(context.Background(), database)
 }
 
 // verifyDatabase checks the last commit of database. Without a stored checksum it can check only the structure.
-func (f *Files) verifyDatabase(ctx context.Context, database *bolt.DB) (*checksumTable, control.LogPosition, error) {
-	content := databaseContent{members: f.members}
+func (f *Files) verifyDatabase(ctx context.Context, database *bolt.DB) (*databaseContent, error) {
+	content := &databaseContent{}
 	err := database.View(func(transaction *bolt.Tx) error {
 		err := visitEntries(transaction, func(bucket, key, value []byte) error {
 			return cmp.Or(ctx.Err(), content.addEntry(bucket, key, value))
 		})
-		if err = cmp.Or(err, content.verifyChecksum()); err != nil {
+		if err = cmp.Or(err, f.verifyMembers(&content.members), content.verifyChecksum()); err != nil {
 			return cmp.Or[error](ctx.Err(), &DamageError{err})
 		}
 		return nil
 	})
-	return &content.table, content.applied, err
+	return content, err
 }
 
 // databaseContent is what verifyDatabase has read.
 type databaseContent struct {
-	members     []*membership.Member // expected
-	memberCount int
-	table       checksumTable
-	applied     control.LogPosition
-	stored      *storedChecksum
+	members   storedMembers
+	confState raftpb.ConfState
+	table     checksumTable
+	applied   control.LogPosition
 }
 
 func (c *databaseContent) addEntry(bucket, key, value []byte) (err error) {
@@ -88,40 +87,33 @@ func (c *databaseContent) addEntry(bucket, key, value []byte) (err error) {
 			return fmt.Errorf("key %.40x is not a revision", key)
 		}
 		err = stored.parse(value)
-	case bytes.Equal(bucket, schema.Members.Name()):
-		err = c.addMember(key, value)
+	case isMeta && bytes.Equal(key, schema.MetaConfStateName):
+		err = json.Unmarshal(value, &c.confState)
 	case isMeta && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
 		_, err = binary.Decode(value, binary.BigEndian, &c.applied.Index)
 	case isMeta && bytes.Equal(key, schema.MetaTermKeyName):
 		_, err = binary.Decode(value, binary.BigEndian, &c.applied.Term)
+	default:
+		err = c.members.addEntry(bucket, key, value)
 	}
 	return err
 }
 
-func (c *databaseContent) addMember(key, value []byte) error {
-	if !slices.ContainsFunc(c.members, func(member *membership.Member) bool { return member.ID.String() == string(key) }) {
-		return fmt.Errorf("member %.40q does not belong to this shard", key)
-	}
-	var entry memberEntry
-	decoder := json.NewDecoder(bytes.NewReader(value))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&entry); err != nil {
-		return fmt.Errorf("decode member %s: %w", key, err)
-	}
-	c.stored = cmp.Or(entry.Checksum, c.stored)
-	c.memberCount++
-	return nil
-}
-
 func (c *databaseContent) verifyChecksum() error {
-	switch actual := (storedChecksum{contentChecksum: c.table.content, Applied: c.applied}); {
-	case c.memberCount != len(c.members) || c.applied.Index == 0:
-		return fmt.Errorf("it has %d members and applied index %d, expected %d and at least 1", c.memberCount, c.applied.Index, len(c.members))
-	case c.stored == nil || *c.stored == actual:
+	// A commit may fall between a change of the ConfState and that of the members, but a voter has been a learner before.
+	for _, id := range c.confState.Voters {
+		if c.members.byID[types.ID(id)] == nil {
+			return fmt.Errorf("voter %x is not among its %d members", id, len(c.members.byID))
+		}
+	}
+	switch actual, stored := (storedChecksum{contentChecksum: c.table.content, Applied: c.applied}), c.members.checksum; {
+	case c.applied.Index == 0:
+		return errors.New("its applied index is 0, expected at least 1")
+	case stored == nil || *stored == actual:
 		return nil
-	case c.stored.Damage != "":
-		return errors.New(c.stored.Damage)
+	case stored.Damage != "":
+		return errors.New(stored.Damage)
 	default:
-		return fmt.Errorf("its checksum is %v, expected %v", actual, *c.stored)
+		return fmt.Errorf("its checksum is %v, expected %v", actual, *stored)
 	}
 }

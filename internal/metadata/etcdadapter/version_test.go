@@ -16,7 +16,7 @@ go.etcd.io/bbolt v1.5.0
 //
 //   - A replica starts from a database and a log that holds only a snapshot entry at the database's
 //     consistent index, and reads the members from the database (Files.Install).
-//   - The last entry of the log is the position that an election compares (Files.ReadPosition).
+//   - The last entry of the log is the position that an election compares (Files.ReadState).
 //   - Backend().Snapshot() commits the applied entries first, and embeds a bbolt transaction.
 //   - The key bucket maps each revision to an encoded mvccpb.KeyValue (rangeStreamer).
 //   - The store reads and writes that bucket only through its backend, and NewServer changes neither
@@ -24,6 +24,8 @@ go.etcd.io/bbolt v1.5.0
 //   - Applying a write reads only through ReadTx and BatchTx, never ConcurrentReadTx (discardsCommits).
 //   - A commit whose hook has removed the batch transaction writes nothing, and a read transaction caches its buckets.
 //   - The fields that getPrivateField names, bbolt's page layout (pages.go), and the body of a Raft snapshot.
+//   - A change of members that the database already reflects is refused without effect, and Raft's configuration
+//     is built from the database's members at a start (prepareDatabase).
 //   - Process accepts a local proposal, and MoveLeader works on a follower.
 func TestEtcdVersionHasBeenChecked(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-m", "go.etcd.io/etcd/server/v3", "go.etcd.io/raft/v3", "go.etcd.io/bbolt").Output()

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
 )
 
 // Evidence is an entry that justifies a deletion. A scan reads it from one member, whose checksums do
@@ -19,27 +20,28 @@ type Evidence struct {
 
 // ConfirmEvidence returns an error unless a majority of the members holds each entry.
 func (s *Shard) ConfirmEvidence(ctx context.Context, entries ...Evidence) error {
-	requiredCount := len(s.members.connections)/2 + 1
+	connections := s.members.listConnections()
+	requiredCount := len(connections)/2 + 1
 	if requiredCount == 1 {
 		return nil
 	}
 	for batch := range slices.Chunk(entries, EntriesPerBatch) {
-		if err := s.members.confirmBatch(ctx, batch, requiredCount); err != nil {
+		if err := confirmBatch(ctx, connections, batch, requiredCount); err != nil {
 			return fmt.Errorf("fewer than %d members of shard %d confirm the evidence for a deletion: %w", requiredCount, s.Index, err)
 		}
 	}
 	return nil
 }
 
-func (m *memberSet) confirmBatch(ctx context.Context, batch []Evidence, requiredCount int) error {
+func confirmBatch(ctx context.Context, connections []*grpc.ClientConn, batch []Evidence, requiredCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	results := make(chan error, len(m.connections))
-	for _, connection := range m.connections {
+	results := make(chan error, len(connections))
+	for _, connection := range connections {
 		go func() { results <- checkEvidence(ctx, pb.NewKVClient(connection), batch) }()
 	}
 	var failures error
-	for range m.connections {
+	for range connections {
 		if err := <-results; err != nil {
 			failures = errors.Join(failures, err)
 		} else if requiredCount--; requiredCount == 0 {

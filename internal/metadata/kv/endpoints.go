@@ -1,12 +1,11 @@
 package kv
 
 import (
-	"context"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"math"
 	"net"
-	"slices"
 	"strconv"
 
 	"google.golang.org/grpc"
@@ -42,35 +41,29 @@ func GetShardAddresses(controlAddress string, shardIndex int) (ShardAddresses, e
 	}, nil
 }
 
-// ListEndpoints returns the endpoints that Open uses.
-func ListEndpoints(cluster *credentials.Credentials) (Endpoints, error) {
-	endpoints := Endpoints{Shards: make([][]string, cluster.ShardCount), TLS: cluster.NewTLSConfig()}
-	for index := range endpoints.Shards {
-		for _, member := range cluster.Members {
-			addresses, err := GetShardAddresses(member.Address, index)
-			if err != nil {
-				return Endpoints{}, err
-			}
-			endpoints.Shards[index] = append(endpoints.Shards[index], addresses.Client)
-		}
-	}
-	endpoints.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return dialMember(ctx, cluster, endpoints.Shards, address)
-	})}
-	return endpoints, nil
+// GetControlAddress inverts GetShardAddresses.
+func GetControlAddress(peerAddress string, shardIndex int) (string, error) {
+	host, portText, splitErr := net.SplitHostPort(peerAddress)
+	port, parseErr := strconv.Atoi(portText)
+	return net.JoinHostPort(host, strconv.Itoa(port-2-2*shardIndex)), cmp.Or(splitErr, parseErr)
 }
 
-// dialMember connects to the present address of the member that had address in shards, so that a running process follows a replacement.
-func dialMember(ctx context.Context, cluster *credentials.Credentials, shards [][]string, address string) (net.Conn, error) {
-	for shardIndex, addresses := range shards {
-		if memberIndex := slices.Index(addresses, address); memberIndex >= 0 {
-			present, err := GetShardAddresses(cluster.ReloadIdentity().Members[memberIndex].Address, shardIndex)
-			if err != nil {
-				return nil, err
-			}
-			address = present.Client
-			break
-		}
+// ListEndpoints returns the endpoints of the members in the identity, which Store.FollowLayout replaces.
+func ListEndpoints(cluster *credentials.Credentials) (endpoints Endpoints, err error) {
+	endpoints = Endpoints{Shards: make([][]string, cluster.ShardCount), TLS: cluster.NewTLSConfig()}
+	for index := 0; index < cluster.ShardCount && err == nil; index++ {
+		endpoints.Shards[index], err = listClientAddresses(cluster.Members, index)
 	}
-	return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	return endpoints, err
+}
+
+func listClientAddresses(members []credentials.Member, shardIndex int) (clientAddresses []string, err error) {
+	for _, member := range members {
+		addresses, err := GetShardAddresses(member.Address, shardIndex)
+		if err != nil {
+			return nil, err
+		}
+		clientAddresses = append(clientAddresses, addresses.Client)
+	}
+	return clientAddresses, nil
 }

@@ -118,16 +118,17 @@ func (m *memberSet) suspectMajority() (isLost bool) {
 func (m *memberSet) probeMembers() (isRefused bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	results := make(chan bool, len(m.connections))
-	for _, connection := range m.connections {
+	connections := m.listConnections()
+	results := make(chan bool, len(connections))
+	for _, connection := range connections {
 		go func() {
 			_, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte{0}, Serializable: true})
 			results <- status.Code(err) != codes.Unavailable
 		}()
 	}
 	counts := map[bool]int{}
-	for 2*counts[true] <= len(m.connections) && 2*counts[false] < len(m.connections) {
+	for 2*counts[true] <= len(connections) && 2*counts[false] < len(connections) {
 		counts[<-results]++
 	}
-	return 2*counts[true] <= len(m.connections)
+	return 2*counts[true] <= len(connections)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,18 +39,4 @@ func GetMemberStatuses(ctx context.Context, client *http.Client, identity creden
 	}
 	group.Wait()
 	return statuses
-}
-
-// ProbeMembers returns the statuses of the metadata members, and whether a majority of them serves each shard.
-func (s *Store) ProbeMembers(ctx context.Context, client *http.Client, cluster *credentials.Credentials) (statuses []MemberStatus, isAvailable bool) {
-	statuses = GetMemberStatuses(ctx, client, cluster.ReloadIdentity())
-	servingCounts := make([]int, len(s.Shards))
-	for _, status := range statuses {
-		for index, shard := range status.Shards {
-			if shard.HasLeader {
-				servingCounts[index]++
-			}
-		}
-	}
-	return statuses, slices.Min(servingCounts) > len(statuses)/2
 }

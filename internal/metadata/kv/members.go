@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,47 +47,84 @@ const (
 type memberSet struct {
 	pb.KVClient // nil: only Range and Txn are used
 	shardIndex  int
-	connections []*grpc.ClientConn
-	preferred   atomic.Int32
+	dialOptions []grpc.DialOption
+	current     atomic.Pointer[connectionList]
+	preferred   atomic.Int32 // modulo the number of connections
 	meanLatency atomic.Int64 // of recent answers, in nanoseconds
 	majority    majorityState
 }
 
+// connectionList is immutable.
+type connectionList struct {
+	addresses   []string
+	connections []*grpc.ClientConn
+	isReplaced  chan struct{}
+}
+
 func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*memberSet, error) {
-	if len(addresses) == 0 {
-		return nil, errors.New("0 members are configured, expected at least 1")
-	}
 	security := insecure.NewCredentials()
 	if tlsConfig != nil {
 		security = grpccredentials.NewTLS(tlsConfig)
 	}
-	set := &memberSet{shardIndex: shardIndex}
-	set.preferred.Store(rand.Int32N(int32(len(addresses))))
-	for _, address := range addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address, append(options,
-			grpc.WithTransportCredentials(security),
-			grpc.WithNoProxy(),
-			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
-			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
-				MinConnectTimeout: 5 * time.Second,
-			}),
-			grpc.WithStaticStreamWindowSize(streamWindowBytes),
-			grpc.WithStaticConnWindowSize(connectionWindowBytes),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxResponseBytes)))...)
-		if err != nil {
-			set.close()
-			return nil, err
-		}
-		set.connections = append(set.connections, connection)
-	}
-	return set, nil
+	set := &memberSet{shardIndex: shardIndex, dialOptions: append(slices.Clip(options),
+		grpc.WithTransportCredentials(security),
+		grpc.WithNoProxy(),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxResponseBytes)))}
+	set.current.Store(&connectionList{isReplaced: make(chan struct{})})
+	return set, set.setAddresses(addresses)
 }
 
-func (m *memberSet) close() {
-	for _, connection := range m.connections {
-		_ = connection.Close() // fails only when already closed
+// setAddresses keeps the connections to the members that remain. Its calls must not overlap.
+func (m *memberSet) setAddresses(addresses []string) error {
+	previous := m.current.Load()
+	if len(addresses) == 0 {
+		return errors.New("0 members are configured, expected at least 1")
+	} else if slices.Equal(slices.Sorted(slices.Values(addresses)), slices.Sorted(slices.Values(previous.addresses))) {
+		return nil
 	}
+	next := &connectionList{addresses: addresses, isReplaced: make(chan struct{})}
+	for _, address := range addresses {
+		if index := slices.Index(previous.addresses, address); index >= 0 {
+			next.connections = append(next.connections, previous.connections[index])
+			continue
+		}
+		connection, err := grpc.NewClient("passthrough:///"+address, m.dialOptions...)
+		if err != nil {
+			next.closeExcept(previous.connections)
+			return err
+		}
+		next.connections = append(next.connections, connection)
+	}
+	m.current.Store(next)
+	m.preferred.Store(rand.Int32N(int32(len(addresses))))
+	close(previous.isReplaced)
+	previous.closeExcept(next.connections)
+	return nil
+}
+
+func (l *connectionList) closeExcept(kept []*grpc.ClientConn) {
+	for _, connection := range l.connections {
+		if !slices.Contains(kept, connection) {
+			_ = connection.Close() // fails only when already closed
+		}
+	}
+}
+
+func (m *memberSet) close() { m.current.Load().closeExcept(nil) }
+
+func (m *memberSet) listConnections() []*grpc.ClientConn { return m.current.Load().connections }
+
+// getClient returns the client of a value of preferred.
+func (m *memberSet) getClient(member int32) pb.KVClient {
+	connections := m.listConnections()
+	return pb.NewKVClient(connections[int(member)%len(connections)])
 }
 
 // isTransient reports whether another attempt, on this or another member, may succeed.
@@ -98,7 +136,7 @@ func isTransient(err error) bool {
 	}
 	// etcd reports a proposal that Raft dropped, for lack of a leader, with code Unknown.
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled || code == codes.Unknown ||
-		errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests)
+		errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
 }
 
 // newUnavailableError keeps only the text of a gRPC status: clientv3 replaces errors that wrap one.
@@ -106,12 +144,12 @@ func (m *memberSet) newUnavailableError(cause error) error {
 	if grpcStatus, ok := status.FromError(cause); ok {
 		cause = errors.New(grpcStatus.Message())
 	}
-	return fmt.Errorf("%w: shard %d: no answer from a majority of its %d members: %w", ErrUnavailable, m.shardIndex, len(m.connections), cause)
+	return fmt.Errorf("%w: shard %d: no answer from a majority of its %d members: %w", ErrUnavailable, m.shardIndex, len(m.listConnections()), cause)
 }
 
 // orderMembers returns first and then the other members in random order.
-func (m *memberSet) orderMembers(first int32) []int32 {
-	order := make([]int32, len(m.connections))
+func (l *connectionList) orderMembers(first int32) []int32 {
+	order := make([]int32, len(l.connections))
 	for index := range order {
 		order[index] = (first + int32(index)) % int32(len(order))
 	}
@@ -133,16 +171,17 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	defer cancel()
 	ctx, stopMonitoring := m.monitorCall(ctx)
 	defer stopMonitoring()
-	results := make(chan result, len(m.connections)) // each member has at most one attempt in flight
+	list := m.current.Load()
+	results := make(chan result, len(list.connections)) // each member has at most one attempt in flight
 	runAttempt := func(member int32) {
 		startedAt := time.Now()
-		response, err := read(ctx, pb.NewKVClient(m.connections[member]))
+		response, err := read(ctx, pb.NewKVClient(list.connections[member]))
 		results <- result{member, time.Since(startedAt), response, err}
 	}
 	first := m.preferred.Load()
-	remainingMembers := m.orderMembers(first)
+	remainingMembers := list.orderMembers(first)
 	if len(remainingMembers) > 1 && rand.N(racePeriod) == 0 {
-		go runAttempt(first)
+		go runAttempt(remainingMembers[0])
 		remainingMembers = remainingMembers[1:]
 	}
 	meanLatency := time.Duration(m.meanLatency.Load())
@@ -159,6 +198,8 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 		}
 		select {
 		case <-hedgeTimer.C:
+		case <-list.isReplaced:
+			return readHedged(ctx, m, read)
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), errMajorityLost) && lastErr != nil {
 				lastErr = fmt.Errorf("%w: %s", errMajorityLost, status.Convert(lastErr).Message())
@@ -181,7 +222,7 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 				lastErr = answer.err
 			}
 			go func() {
-				if m.waitUntilRetry(ctx, answer.member) {
+				if waitUntilRetry(ctx, list.connections[answer.member]) {
 					runAttempt(answer.member)
 				}
 			}()
@@ -191,8 +232,8 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 
 // waitUntilRetry returns false if ctx ends first. It blocks while the member is unreachable: if each
 // waiting read polled it, slow reads would saturate the client and so become slower still.
-func (m *memberSet) waitUntilRetry(ctx context.Context, member int32) bool {
-	return wait.Sleep(ctx, retryDelay) && m.connections[member].WaitForStateChange(ctx, connectivity.TransientFailure)
+func waitUntilRetry(ctx context.Context, member *grpc.ClientConn) bool {
+	return wait.Sleep(ctx, retryDelay) && member.WaitForStateChange(ctx, connectivity.TransientFailure)
 }
 
 func (m *memberSet) Range(ctx context.Context, request *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
@@ -219,9 +260,9 @@ func (m *memberSet) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.C
 	ctx, stopMonitoring := m.monitorCall(ctx)
 	defer stopMonitoring()
 	member := m.preferred.Load()
-	response, err := pb.NewKVClient(m.connections[member]).Txn(ctx, request)
+	response, err := m.getClient(member).Txn(ctx, request)
 	if err != nil && isTransient(err) {
-		m.preferred.CompareAndSwap(member, (member+1)%int32(len(m.connections)))
+		m.preferred.CompareAndSwap(member, (member+1)%int32(len(m.listConnections())))
 		err = m.newUnavailableError(err)
 	}
 	return response, err

@@ -107,7 +107,7 @@ func (s *Shard) streamRange(ctx context.Context, keys Range, consume func([]*mvc
 	defer cancel()
 	stallTimer := time.AfterFunc(scanStallTimeout, cancel)
 	defer stallTimer.Stop()
-	member := pb.NewKVClient(s.members.connections[s.members.preferred.Load()])
+	member := s.members.getClient(s.members.preferred.Load())
 	var consumeErr error
 	hasChunk := false
 	consumeChunk := func(chunk []*mvccpb.KeyValue) bool {

@@ -29,6 +29,7 @@ type Store struct {
 	Shards    []*Shard
 	scanSlots *semaphore.Weighted // for ScanSnapshot
 	now       func() time.Time
+	layout    layoutFollower
 }
 
 // NewStore returns a client that connects to a member on first use.
@@ -37,7 +38,8 @@ func NewStore(endpoints Endpoints) (*Store, error) {
 		return nil, errors.New("open catalog: 0 shards are configured, expected at least 1")
 	}
 	store := &Store{scanSlots: semaphore.NewWeighted(maxConcurrentScans), now: time.Now}
-	options := append([]grpc.DialOption{withShardCountHeader(len(endpoints.Shards))}, endpoints.DialOptions...)
+	store.layout.failures = make(chan struct{}, 1)
+	options := append([]grpc.DialOption{withShardCountHeader(len(endpoints.Shards)), grpc.WithChainUnaryInterceptor(store.layout.observeCall)}, endpoints.DialOptions...)
 	for index, addresses := range endpoints.Shards {
 		shard, err := newShard(index, addresses, endpoints.TLS, options...)
 		if err != nil {
@@ -51,6 +53,7 @@ func NewStore(endpoints Endpoints) (*Store, error) {
 
 // Close releases the connections.
 func (s *Store) Close() {
+	s.layout.stop()
 	for _, shard := range s.Shards {
 		shard.members.close()
 	}

@@ -117,6 +117,8 @@ const (
 	RebalanceTargetsKey  = "controller/rebalance-targets" // []RebalanceTarget
 	// MirrorProgressPrefix + <target cluster>/<index>-of-<count> holds an api.MirrorProgress as JSON. No backup has it.
 	MirrorProgressPrefix = "mirror/"
+	// MemberPlanKey holds the membership.Plan, once the members have been changed. No backup has it.
+	MemberPlanKey = "c/member-plan"
 	// OpenedShardPrefix names the other shards that have had ShardCountKey.
 	OpenedShardPrefix = "c/opened-shard/"
 )

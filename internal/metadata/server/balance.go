@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -25,29 +26,41 @@ func (m *member) balanceLeaders(ctx context.Context) {
 }
 
 func (m *member) takeOverShard(ctx context.Context) {
-	leaders := make([]int, len(m.replicas))
-	for index, replica := range m.replicas {
-		leaders[index] = replica.findLeader()
+	names := []string{m.config.Name}
+	var candidates []*replica
+	var leaders []int // indexes of names
+	for _, replica := range m.replicas {
+		if status := replica.getStatus(); status.IsNonVoter || m.isLeaving(replica.shardIndex) {
+			continue
+		}
+		name := replica.findLeader()
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+		candidates, leaders = append(candidates, replica), append(leaders, slices.Index(names, name))
 	}
-	shardIndex, isFound := selectShardToLead(leaders, m.index)
-	if !isFound {
+	if len(candidates) == 0 {
 		return
 	}
-	replica := m.replicas[shardIndex]
-	if server := replica.server.Load(); server != nil {
+	index, isFound := selectShardToLead(leaders, 0)
+	if server := candidates[index].server.Load(); isFound && server != nil {
 		ctx, cancel := context.WithTimeout(ctx, m.config.ElectionTimeout)
 		defer cancel()
-		err := server.RequestLeadership(ctx)
-		replica.logger.Info("take over leadership", "error", err)
+		err := server.TransferLeadership(ctx, server.GetState().ReplicaID)
+		candidates[index].logger.Info("take over leadership", "error", err)
 	}
 }
 
-// findLeader returns the index of the member that leads the shard, or -1.
-func (r *replica) findLeader() int {
+// findLeader returns the name of the member that leads the shard, or "".
+func (r *replica) findLeader() string {
 	if server := r.server.Load(); server != nil {
-		return server.GetState().LeaderIndex
+		for _, replica := range server.GetConfiguration().Replicas {
+			if replica.ID == server.GetState().LeaderID {
+				return replica.Name
+			}
+		}
 	}
-	return -1
+	return ""
 }
 
 // selectShardToLead takes the leader of each shard, and returns a shard of the member that leads

@@ -56,7 +56,7 @@ func (r *replica) recordDamage(damage *etcdadapter.DamageError) {
 
 // installFiles replaces the replica by database, or by an empty one for nil.
 func (r *replica) installFiles(database io.Reader, minIndex uint64) error {
-	err := r.files.Install(database, minIndex)
+	err := r.files.Install(database, minIndex, r.committed)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil && r.isDamaged {

@@ -28,7 +28,7 @@ const forcedRecoverySuffix = ".recovery"
 func (m *member) forceRecovery(_ context.Context, request *control.ForceRecoveryRequest) (*control.Empty, error) {
 	var writes errgroup.Group
 	for _, replica := range m.replicas {
-		if !replica.getStatus().HasLeader {
+		if status := replica.getStatus(); !status.HasLeader && (!status.IsNonVoter || status.Started) {
 			writes.Go(func() error { return replica.saveForcedRecovery(request) })
 		}
 	}

@@ -84,10 +84,11 @@ func WaitForIncarnation(ctx context.Context, identity *credentials.Credentials) 
 	defer cancel()
 	fence, err := store.GetFence(ctx)
 	for shardIndex := 0; err == nil && shardIndex < identity.ShardCount; {
-		holders := slices.DeleteFunc(kv.GetMemberStatuses(ctx, client, identity.Identity), func(status kv.MemberStatus) bool {
+		voters := kv.SurveyCluster(ctx, client, identity).ListVoters(shardIndex)
+		holders := slices.DeleteFunc(slices.Clone(voters), func(status kv.MemberStatus) bool {
 			return status.Err != nil || status.Shards[shardIndex].Incarnation < fence.Incarnation
 		})
-		if len(holders) > len(identity.Members)/2 {
+		if len(holders) > len(voters)/2 {
 			shardIndex++
 		} else if !wait.Sleep(ctx, checkInterval/4) {
 			err = fmt.Errorf("incarnation %d has begun, but %d members have stored it for shard %d, expected a majority: %w", fence.Incarnation, len(holders), shardIndex, ctx.Err())

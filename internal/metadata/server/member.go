@@ -1,9 +1,8 @@
-// Package server is the metadata process. It hosts one member's replica of every catalog shard on
+// Package server is the metadata process. It hosts one member's replicas of the catalog shards on
 // embedded etcd.
 //
-// The voters of each shard are always the members in the cluster's identity, so every commit is on
-// a majority of them. A member cannot tell an old disk from a current one, so it starts only
-// through the procedure in startup.go.
+// Every commit is on a majority of its shard's voters, which change only through reconfigure.go. A member
+// cannot tell an old disk from a current one, so it starts only through the procedure in startup.go.
 package server
 
 import (
@@ -11,14 +10,17 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
-	"slices"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/membership"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/fdlimit"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -50,15 +52,21 @@ type Config struct {
 	DataDir            string        `required:"" type:"path" help:"Directory of this member's replicas. Keep it off the disks that hold fragments."`
 	ElectionTimeout    time.Duration `default:"400ms" help:"A failed leader is replaced after 1 to 2 times this. Use the same value on all members, at least 10 round trips."`
 	CompactionInterval time.Duration `default:"1h" help:"How often each shard discards old revisions."`
+	Join               bool          `help:"Accept a --name that identity.json lacks, and wait for vodstore catalog members --add."`
 }
 
 // member is the state of the process.
 type member struct {
 	config   Config
 	node     *node.Node
-	index    int // in node.Credentials.Members
 	replicas []*replica
 	peers    *peerProcesses
+	// survey is at most a few seconds old, and nil before the first.
+	survey atomic.Pointer[kv.Survey]
+	layout atomic.Pointer[control.CatalogLayout] // of survey
+	// plan is the last that was read, or nil. plannedMembers are its members, or those of contactsFile.
+	plan           atomic.Pointer[membership.Plan]
+	plannedMembers atomic.Pointer[[]credentials.Member]
 	// copySlots limits the shards that this member copies at one time.
 	copySlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
@@ -83,22 +91,21 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	self := &member{config: config, node: process, copySlots: semaphore.NewWeighted(maxConcurrentCopies)}
-	if self.index, err = findMember(process.Credentials, config.Name); err != nil {
-		return err
+	if err := checkMemberName(process.Credentials, config.Name); err != nil && !config.Join && !fileutil.Exist(filepath.Join(config.DataDir, ownerFile)) {
+		return fmt.Errorf("%w; pass --join for a new member", err)
 	}
-	self.peers = &peerProcesses{node: process, processID: rand.Text(), confirmed: make([]atomic.Pointer[peerProcess], len(process.Credentials.Members))}
+	self.peers = &peerProcesses{node: process, processID: rand.Text()}
 	lock, err := openDataDirectory(process.Credentials, config.Name, config.DataDir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	missing, err := findMissingReplicas(process.Credentials, self.index, config.DataDir)
-	if err == nil && len(missing) > 0 { // The member may copy a closed catalog.
-		err = markReplacement(process.Credentials, config.DataDir)
+	if len(findMissingReplicas(process.Credentials, config.Name, config.DataDir)) > 0 { // The member may copy a closed catalog.
+		if err := markReplacement(process.Credentials, config.DataDir); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
+	self.loadContacts()
 	self.isReplacement = isReplacement(config.DataDir)
 	if err := self.openReplicas(); err != nil {
 		return err
@@ -114,6 +121,7 @@ func Run(ctx context.Context, config Config) error {
 	store.ServeUsedShard(process.Mux)
 	process.Listener = fdlimit.LimitListener(process.Listener, maxControlDescriptorShare, process.Logger)
 	control.GetShardChecksum.Handle(process.Mux, self.getShardChecksum)
+	control.GetCatalogLayout.Handle(process.Mux, self.getLayout)
 	control.ForceRecovery.Handle(process.Mux, self.forceRecovery)
 	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
 
@@ -133,16 +141,23 @@ func Run(ctx context.Context, config Config) error {
 		self.balanceLeaders(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		wait.Repeat(ctx, surveyInterval, func() { self.updateSurvey(ctx) })
+		return nil
+	})
+	group.Go(func() error {
+		self.followPlan(ctx, store.Store)
+		return nil
+	})
 	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
 	return group.Wait()
 }
 
-func findMember(identity *credentials.Credentials, name string) (int, error) {
-	index := slices.IndexFunc(identity.Members, func(candidate credentials.Member) bool { return candidate.Name == name })
-	if index < 0 {
-		return 0, fmt.Errorf("--name is %q, expected one of the metadata members in %s: %v", name, identity.Path(credentials.IdentityFile), identity.Members)
+func checkMemberName(identity *credentials.Credentials, name string) error {
+	if credentials.FindMember(identity.Members, name) < 0 {
+		return fmt.Errorf("--name is %q, expected one of the metadata members in %s: %v", name, identity.Path(credentials.IdentityFile), identity.Members)
 	}
-	return index, nil
+	return nil
 }
 
 func (m *member) openReplicas() error {
@@ -159,7 +174,7 @@ func (m *member) openReplicas() error {
 
 func (m *member) getStatus() *control.MemberStatus {
 	status := &control.MemberStatus{Name: m.config.Name, ProcessID: m.peers.processID, MemberAddresses: listMemberAddresses(m.node.Credentials.Members), IsDiskHung: m.diskProbe.isHung()}
-	status.IsReplacement = m.isReplacement
+	status.IsReplacement, status.Contacts = m.isReplacement, m.listContacts()
 	for _, replica := range m.replicas {
 		status.Shards = append(status.Shards, replica.getStatus())
 	}

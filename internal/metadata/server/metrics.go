@@ -28,6 +28,7 @@ func (r *replica) registerMetrics() {
 	type statistics = etcdadapter.Statistics
 	register("has_leader", "1 if the replica has a leader and completes reads.", func(statistics) int64 { return convertBool(r.getStatus().HasLeader) })
 	register("is_leader", "1 if the replica is the leader.", func(statistics) int64 { return convertBool(r.getStatus().IsLeader) })
+	register("is_voter", "1 if the replica runs and votes; 0 for a learner, and for a shard that is not on this member.", func(statistics) int64 { return convertBool(!r.getStatus().IsNonVoter) })
 	register("term", "Raft term; it increases with each election.", func(s statistics) int64 { return int64(s.Term) })
 	register("applied_index", "Index of the last applied Raft entry.", func(s statistics) int64 { return int64(s.AppliedIndex) })
 	register("revision", "Current revision.", func(s statistics) int64 { return s.Revision })

@@ -33,10 +33,14 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 	client := control.NewHTTPClient(identity.NewTLSConfig())
 	defer client.CloseIdleConnections()
 	for startedAt := time.Now(); ; {
-		statuses := kv.GetMemberStatuses(ctx, client, identity.Identity)
-		isServing, err := checkRecoverable(statuses, identity.ShardCount)
-		if err != nil {
-			return err
+		survey := kv.SurveyCluster(ctx, client, identity)
+		statuses, isServing := survey.ListMemberStatuses(), true
+		for shardIndex := range identity.ShardCount {
+			isShardServing, err := checkRecoverable(survey.ListVoters(shardIndex), shardIndex)
+			if err != nil {
+				return err
+			}
+			isServing = isServing && isShardServing
 		}
 		if isServing {
 			return store.BeginIncarnation(ctx)
@@ -46,10 +50,10 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 		}
 		for _, isPreparation := range []bool{true, false} {
 			request := &control.ForceRecoveryRequest{IsPreparation: isPreparation, Incarnation: findNewestIncarnation(statuses)}
-			for index, status := range statuses {
+			for _, status := range statuses {
 				if status.Err == nil {
 					callContext, cancel := context.WithTimeout(ctx, recoveryCallTimeout)
-					_, err = control.ForceRecovery.Call(callContext, client, identity.Members[index].Address, request)
+					_, err = control.ForceRecovery.Call(callContext, client, status.Address, request)
 					cancel()
 				}
 				if err != nil {
@@ -72,7 +76,7 @@ func listMemberAddresses(members []credentials.Member) (addresses []string) {
 
 func checkMemberAddresses(statuses []kv.MemberStatus, expected []string) (err error) {
 	for _, status := range statuses {
-		if actual := status.MemberAddresses; len(actual) > 0 && !slices.Equal(actual, expected) {
+		if actual := status.MemberAddresses; len(actual) == len(expected) && !slices.Equal(actual, expected) {
 			err = errors.Join(err, fmt.Errorf("%s uses the member addresses %v, expected %v: restart %[1]s with this identity.json, and repeat the command", status.Name, actual, expected))
 		}
 	}
@@ -88,30 +92,23 @@ func findNewestIncarnation(statuses []kv.MemberStatus) (newest uint64) {
 	return newest
 }
 
-// checkRecoverable returns an error unless a majority is reachable and has data for every shard.
-// isServing is true once all reachable members serve.
-func checkRecoverable(statuses []kv.MemberStatus, shardCount int) (isServing bool, err error) {
+// checkRecoverable returns an error unless a majority of the shard's voters is reachable, and one has data.
+// isServing is true once all reachable voters serve.
+func checkRecoverable(voters []kv.MemberStatus, shardIndex int) (isServing bool, err error) {
 	var failures []error
-	hasData := make([]bool, shardCount)
-	isServing = true
-	for _, status := range statuses {
+	hasData, isServing := false, true
+	for _, status := range voters {
 		if status.Err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", status.Name, status.Err))
 			continue
 		}
-		isServing = isServing && status.IsServing()
-		for index, shard := range status.Shards {
-			hasData[index] = hasData[index] || !shard.Position.IsZero()
-		}
+		isServing, hasData = isServing && status.Shards[shardIndex].HasLeader, hasData || !status.Shards[shardIndex].Position.IsZero()
 	}
-	if reachableCount := len(statuses) - len(failures); reachableCount <= len(statuses)/2 {
-		return false, fmt.Errorf("%d of %d members are reachable, expected a majority; start replacements on empty data directories: %w",
-			reachableCount, len(statuses), errors.Join(failures...))
-	}
-	for index := range hasData {
-		if !hasData[index] {
-			return false, fmt.Errorf("no reachable member has data for shard %d; restore a backup", index)
-		}
+	if reachableCount := len(voters) - len(failures); reachableCount <= len(voters)/2 {
+		return false, fmt.Errorf("shard %d: %d of %d members are reachable, expected a majority; start replacements on empty data directories: %w",
+			shardIndex, reachableCount, len(voters), errors.Join(failures...))
+	} else if !hasData {
+		return false, fmt.Errorf("no reachable member has data for shard %d; restore a backup", shardIndex)
 	}
 	return isServing, nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (
@@ -36,26 +38,26 @@ type replica struct {
 	forcedRecovery atomic.Pointer[control.ForceRecoveryRequest]
 	// forcedRecoveryMutex guards the changes of forcedRecovery and of its file.
 	forcedRecoveryMutex sync.Mutex
+	// committed is the configuration with which prepareFiles has decided to start, or nil.
+	committed *control.ShardConfiguration
 	// previousRevision is the revision at the shard's previous turn for compaction.
 	previousRevision int64
 	// isIncarnationInvalid is set until the incarnation file has been rewritten.
 	isIncarnationInvalid bool
 
 	mutex  sync.Mutex
-	status control.ShardStatus // only Started, Detail, Position, HasCommits, Incarnation and Damage are kept here
+	status control.ShardStatus // without what getStatus reads from a running replica
 	// isDamaged is set until the files have been replaced, at replacedAt.
 	isDamaged  bool
 	replacedAt time.Time
 }
 
 func openReplica(self *member, shardIndex int) (*replica, error) {
-	files, err := etcdadapter.NewFiles(self.node.Credentials, self.index, shardIndex, self.config.DataDir)
-	if err != nil {
-		return nil, err
-	}
+	files := etcdadapter.NewFiles(self.node.Credentials.Identity, self.config.Name, shardIndex, self.config.DataDir)
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
 	opened.loadForcedRecovery()
+	var err error
 	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
 	if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
 		// With incarnation 0, the replica counts as empty only if another member has a greater one.
@@ -67,14 +69,15 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 }
 
 func (r *replica) loadPosition() {
-	position, hasCommits, err := r.files.ReadPosition()
+	state, err := r.files.ReadState()
 	if err != nil {
 		r.logger.Error("the log is unreadable; the replica counts as empty", "directory", r.files.Directory, "error", err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.status.HasCommits = hasCommits; !r.isDamaged {
-		r.status.Position = position
+	r.status.HasCommits, r.status.ReplicaID, r.status.Configuration = state.HasCommits, state.ReplicaID, state.Configuration
+	if !r.isDamaged {
+		r.status.Position = state.Position
 	}
 }
 
@@ -88,7 +91,10 @@ func (r *replica) getStatus() control.ShardStatus {
 	if server := r.server.Load(); server != nil {
 		state, caughtUpAt := server.GetState(), r.caughtUpAt.Load()
 		isStalled := caughtUpAt != nil && time.Since(*caughtUpAt) > max(minProgressTimeout, 4*r.member.config.ElectionTimeout)
-		status.HasLeader = state.LeaderIndex >= 0 && caughtUpAt != nil && !isStalled && !r.refusesClients()
+		status.Configuration, status.ReplicaID = server.GetConfiguration(), state.ReplicaID
+		own := status.Configuration.FindReplica(r.member.config.Name)
+		status.IsNonVoter = own == nil || own.IsLearner
+		status.HasLeader = state.LeaderID != 0 && caughtUpAt != nil && !isStalled && !r.refusesClients() && own != nil
 		status.IsLeader = state.IsLeader && !isStalled
 		status.AppliedIndex, status.DatabaseBytes, status.IsOverQuota = state.AppliedIndex, state.DatabaseBytes, state.IsOverQuota
 		status.HasCommits = status.HasCommits || caughtUpAt != nil
@@ -98,11 +104,13 @@ func (r *replica) getStatus() control.ShardStatus {
 		switch {
 		case status.IsLeader:
 			status.Detail = "leader"
+		case status.HasLeader && status.IsNonVoter:
+			status.Detail = "learner"
 		case status.HasLeader:
 			status.Detail = "follower"
-		case state.LeaderIndex >= 0 && isStalled:
+		case state.LeaderID != 0 && isStalled:
 			status.Detail = "stalled: no read completes; check the disk"
-		case state.LeaderIndex >= 0:
+		case state.LeaderID != 0:
 			status.Detail = "catching up"
 		default:
 			status.Detail = "no leader"
@@ -127,11 +135,14 @@ func (r *replica) run(ctx context.Context) error {
 			return err
 		}
 		err := r.serve(ctx)
-		damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err)
-		if !isDamaged {
+		if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
+			r.recordDamage(damage)
+		} else if errors.Is(err, etcdadapter.ErrRemoved) || errors.Is(err, errOutdated) {
+			r.loadPosition()
+			r.setState(false, err.Error())
+		} else {
 			return err
 		}
-		r.recordDamage(damage)
 	}
 }
 
@@ -152,18 +163,26 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 	failures := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: 5 * time.Second}
 	for {
 		isForced := time.Now().UnixNano() < r.member.forcedUntil.Load()
-		reports := r.collectReports(ctx)
-		decision := decideStart(r.member.index, reports, isForced)
+		configuration, reports := r.collectReports(r.member.surveyMembers(ctx))
+		decision := decideReplicaStart(r.member.config.Name, configuration, reports, isForced)
+		r.mutex.Lock()
+		r.status.IsNonVoter = !configuration.HasVoter(r.member.config.Name)
+		r.mutex.Unlock()
 		// The other members must count this one as started from here on, also during a copy.
-		r.setState(decision.action != actionWait, decision.detail)
+		r.setState(decision.action != actionWait && decision.action != actionIdle, decision.detail)
 		var delay time.Duration
 		switch decision.action {
 		case actionUseDisk:
+			r.committed = configuration
 			return nil
 		case actionStartEmpty:
+			r.committed = configuration
 			return r.installFiles(nil, 0)
+		case actionIdle:
+			r.waitUntilAssigned(ctx)
+			delay = waits.NextBackOff()
 		case actionCopy:
-			err := r.copyShard(ctx, reports, decision.sources)
+			err := r.copyShard(ctx, reports)
 			r.loadPosition()
 			if err == nil {
 				return nil
@@ -179,15 +198,18 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 	}
 }
 
-func (r *replica) collectReports(ctx context.Context) []report {
-	identity := r.member.node.Credentials
-	reports := make([]report, len(identity.Members))
-	for index, status := range kv.GetMemberStatuses(ctx, r.member.node.Client, identity.Identity) {
-		reports[index].name = identity.Members[index].Name
-		if status.Err == nil {
-			reports[index].isReachable, reports[index].ShardStatus = true, status.Shards[r.shardIndex]
+// collectReports returns the shard's newest configuration, and a report for each of its replicas.
+func (r *replica) collectReports(survey *kv.Survey) (configuration *control.ShardConfiguration, reports []report) {
+	configuration = cmp.Or(survey.FindConfiguration(r.shardIndex), r.files.NewInitialConfiguration())
+	for _, replica := range configuration.Replicas {
+		status := survey.GetStatus(replica.Name)
+		next := report{Member: credentials.Member{Name: replica.Name, Address: status.Address}, isReachable: status.Err == nil}
+		if replica.Name == r.member.config.Name {
+			next.isReachable, next.ShardStatus = true, r.getStatus()
+		} else if next.isReachable {
+			next.ShardStatus = status.Shards[r.shardIndex]
 		}
+		reports = append(reports, next)
 	}
-	reports[r.member.index].isReachable, reports[r.member.index].ShardStatus = true, r.getStatus()
-	return reports
+	return configuration, reports
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 const checkInterval = 200 * time.Millisecond
 
-// serve runs and maintains etcd until ctx ends, or returns an *etcdadapter.DamageError.
+// serve runs and maintains etcd until ctx ends, or returns an *etcdadapter.DamageError, etcdadapter.ErrRemoved or errOutdated.
 func (r *replica) serve(ctx context.Context) error {
 	config := &r.member.config
 	addresses, err := kv.GetShardAddresses(config.Listen, r.shardIndex)
@@ -22,7 +23,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.setState(true, "loading the database")
 	server, err := etcdadapter.StartServer(etcdadapter.Config{
 		Node: r.member.node, Files: r.files, ShardIndex: r.shardIndex, Addresses: addresses, ElectionTimeout: config.ElectionTimeout, LogLevel: config.LogLevel,
-		RefusesClients: r.refusesClients, Peers: r.member.peers,
+		RefusesClients: r.refusesClients, Peers: r.member.peers, Committed: r.committed,
 	})
 	if err != nil {
 		return err
@@ -43,12 +44,18 @@ func (r *replica) serve(ctx context.Context) error {
 	r.previousRevision = 0
 	r.logger.Info("serving", "revision", server.GetStatistics().Revision)
 	checkTicker, compactionTimer := time.NewTicker(checkInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
-	for {
+	for servedAt := time.Now(); ; {
 		select {
-		case err := <-server.Failures():
-			return err
+		case err := <-server.Failures(): // etcd stops when it learns of its removal.
+			return cmp.Or(r.checkConfiguration(r.member.surveyMembers(ctx), time.Now()), err)
 		case <-checkTicker.C:
 			if err := server.GetDamage(); err != nil {
+				return err
+			}
+			if r.getStatus().HasLeader {
+				servedAt = time.Now()
+			}
+			if err := r.checkConfiguration(r.member.survey.Load(), servedAt); err != nil {
 				return err
 			}
 			r.closeForcedShard(ctx, server)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, fmt.Sprintf("shard is %q, expected 0 to %d", request.PathValue("shard"), len(m.replicas)-1), http.StatusNotFound)
 		return
 	}
-	if err := m.verifyRequester(request.URL.Query()); err != nil {
+	if err := m.replicas[index].verifyRequester(request.URL.Query()); err != nil {
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
 	}
@@ -55,27 +56,31 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 
 // verifyRequester refuses a replaced member. A majority of them would otherwise elect a leader of
 // its own, because their copies of identity.json agree.
-func (m *member) verifyRequester(query url.Values) error {
-	memberIndex, err := findMember(m.node.Credentials, query.Get("member"))
-	if err != nil {
-		return err
+func (r *replica) verifyRequester(query url.Values) error {
+	if configuration := r.getStatus().Configuration; configuration != nil {
+		if requester := configuration.FindReplica(query.Get("member")); requester != nil {
+			return r.member.peers.VerifyProcess(requester.Member, query.Get("process"))
+		}
 	}
-	return m.peers.VerifyProcess(memberIndex, query.Get("process"))
+	return fmt.Errorf("member %.80q is not in the configuration of shard %d", query.Get("member"), r.shardIndex)
 }
 
-// copyShard replaces the replica by a copy from a member that others agree with. sources have a leader.
-func (r *replica) copyShard(ctx context.Context, reports []report, sources []int) error {
+// copyShard replaces the replica by a copy from a member that others agree with. At least one report has a leader.
+func (r *replica) copyShard(ctx context.Context, reports []report) error {
 	if err := r.member.copySlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.member.copySlots.Release(1)
-	sources, err := r.selectSources(ctx, reports, sources[rand.N(len(sources))])
+	serving := slices.DeleteFunc(slices.Clone(reports), func(other report) bool { return !other.HasLeader })
+	sources, err := r.selectSources(ctx, reports, serving[rand.N(len(serving))].Member)
 	if err != nil {
 		return err
 	}
-	source := sources[rand.N(len(sources))]
-	if err := r.copyFrom(ctx, r.member.node.Credentials.Members[source], reports[source].AppliedIndex); err != nil {
-		return fmt.Errorf("copy from %s failed: %w", reports[source].name, err)
+	sourceName := sources[rand.N(len(sources))].Name
+	source := reports[slices.IndexFunc(reports, func(other report) bool { return other.Name == sourceName })]
+	r.committed = nil // The copy includes a probe, and so every earlier change.
+	if err := r.copyFrom(ctx, source.Member, source.AppliedIndex); err != nil {
+		return fmt.Errorf("copy from %s failed: %w", source.Name, err)
 	}
 	return nil
 }

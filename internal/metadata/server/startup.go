@@ -8,11 +8,12 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // report is what one member says about its replica of a shard.
 type report struct {
-	name        string
+	credentials.Member
 	isReachable bool
 	control.ShardStatus
 }
@@ -29,47 +30,78 @@ const (
 	actionUseDisk
 	// actionStartEmpty: in a forced recovery, this replica completes the majority with an empty log.
 	actionStartEmpty
+	// actionIdle: the member has no replica in the shard's configuration.
+	actionIdle
 )
 
 // startDecision is the next step of a replica that has not started.
 type startDecision struct {
-	action  startAction
-	sources []int  // for actionCopy: the members that have a leader
-	detail  string // for the operator
+	action startAction
+	detail string // for the operator
 }
 
-// decideStart returns the next step of member self, given the reports of all members. It loses no
+// decideReplicaStart returns the next step of the member name, given a report for each replica of the newest configuration.
+func decideReplicaStart(name string, configuration *control.ShardConfiguration, reports []report, isForced bool) startDecision {
+	if configuration.FindReplica(name) == nil {
+		return startDecision{action: actionIdle, detail: "not on this member"}
+	} else if slices.ContainsFunc(reports, func(member report) bool { return member.HasLeader }) {
+		return copyDecision
+	}
+	var voters []report
+	for index, member := range reports {
+		if member.ReplicaID != 0 && member.ReplicaID != configuration.Replicas[index].ID { // The disk is from before a removal.
+			member.Position = control.LogPosition{}
+		}
+		if !configuration.Replicas[index].IsLearner {
+			voters = append(voters, member)
+		}
+	}
+	self := slices.IndexFunc(voters, func(member report) bool { return member.Name == name })
+	if self < 0 {
+		return startDecision{detail: "a learner; waiting for the voters to elect a leader"}
+	}
+	decision := decideStart(self, voters, isForced)
+	// A candidate with an older configuration might need fewer votes than all started members have.
+	outdated := slices.IndexFunc(voters, func(member report) bool {
+		return member.Started && member.Configuration != nil && member.Configuration.CountSteps() < configuration.CountSteps()
+	})
+	if decision.action != actionWait && outdated >= 0 {
+		return startDecision{detail: fmt.Sprintf("no leader; waiting for %s to load the newest configuration", voters[outdated].Name)}
+	}
+	return decision
+}
+
+var copyDecision = startDecision{action: actionCopy, detail: "copying the shard from another member"}
+
+// decideStart returns the next step of voter self, given the reports of all voters. It loses no
 // commit as long as one disk that held the commit is intact. With isForced it ignores unreachable
 // members and lets empty ones complete a majority, which may lose commits.
 func decideStart(self int, reports []report, isForced bool) startDecision {
 	reports = discardOldIncarnations(reports)
 	discardInitializedDisks(reports)
-	var sources []int
 	var unreachable []string
-	startedCount, isDataStarted, first := 0, false, -1
+	startedCount, isDataStarted, hasLeader, first := 0, false, false, -1
 	for index, member := range reports {
 		switch {
 		case !member.isReachable:
-			unreachable = append(unreachable, member.name)
+			unreachable = append(unreachable, member.Name)
 		case member.Started:
 			startedCount++
 			isDataStarted = isDataStarted || !member.Position.IsZero()
-			if member.HasLeader {
-				sources = append(sources, index)
-			}
+			hasLeader = hasLeader || member.HasLeader
 		case first < 0 || member.Position.Compare(reports[first].Position) > 0:
 			first = index
 		}
 	}
 	switch {
-	case len(sources) > 0:
-		return startDecision{action: actionCopy, sources: sources, detail: "copying the shard from another member"}
+	case hasLeader:
+		return copyDecision
 	case len(unreachable) > 0 && !isForced:
 		return startDecision{detail: "no leader; waiting for unreachable members: " + strings.Join(unreachable, ", ")}
 	case startedCount > len(reports)/2:
 		return startDecision{detail: "waiting for the started members to elect a leader"}
 	case first != self:
-		return startDecision{detail: fmt.Sprintf("no leader; waiting for %s, which starts first", reports[first].name)}
+		return startDecision{detail: fmt.Sprintf("no leader; waiting for %s, which starts first", reports[first].Name)}
 	case !reports[self].Position.IsZero():
 		return startDecision{action: actionUseDisk, detail: "starting from this member's disk"}
 	case isForced && isDataStarted:

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 func newReport(index uint64, isStarted bool) report {
@@ -110,4 +112,36 @@ func TestStartupKeepsCommitsInRandomSchedules(t *testing.T) {
 		}
 	}
 	require.Greater(t, commitCount, 10_000)
+}
+
+func TestStartAfterAChangeOfMembers(t *testing.T) {
+	newConfiguration := func(voterCount, learnerCount int) *control.ShardConfiguration {
+		configuration := &control.ShardConfiguration{}
+		for index := range voterCount + learnerCount {
+			configuration.Replicas = append(configuration.Replicas, control.Replica{Member: credentials.Member{Name: fmt.Sprint(index)}, ID: uint64(1 + index), IsLearner: index >= voterCount})
+		}
+		return configuration
+	}
+	stopped := func(index uint64) report { return newReport(index, false) }
+	started, outdated, following, removed := newReport(9, true), newReport(9, true), newReport(9, true), stopped(9)
+	outdated.Configuration, following.HasLeader, removed.ReplicaID = newConfiguration(3, 0), true, 99
+	for name, test := range map[string]struct {
+		self          string
+		configuration *control.ShardConfiguration
+		reports       []report
+		expected      startAction
+	}{
+		"no replica":                {"3", newConfiguration(3, 0), []report{following, following, following}, actionIdle},
+		"learner with a leader":     {"3", newConfiguration(3, 1), []report{following, {}, {}, stopped(0)}, actionCopy},
+		"learner without a leader":  {"3", newConfiguration(3, 1), []report{stopped(5), stopped(5), stopped(5), stopped(9)}, actionWait},
+		"learner is unreachable":    {"0", newConfiguration(3, 1), []report{stopped(5), stopped(5), stopped(5), {}}, actionUseDisk},
+		"third of four voters":      {"0", newConfiguration(4, 0), []report{stopped(5), started, started, stopped(1)}, actionUseDisk},
+		"a started one is outdated": {"0", newConfiguration(4, 0), []report{stopped(5), started, outdated, stopped(1)}, actionWait},
+		"disk of a removed replica": {"0", newConfiguration(3, 0), []report{removed, started, stopped(0)}, actionWait},
+	} {
+		for index := range test.reports {
+			test.reports[index].Name = fmt.Sprint(index)
+		}
+		require.Equal(t, test.expected, decideReplicaStart(test.self, test.configuration, test.reports, false).action, name)
+	}
 }

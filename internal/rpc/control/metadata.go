@@ -1,6 +1,10 @@
 package control
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
 
 // The procedures of a metadata member.
 const (
@@ -24,12 +28,14 @@ type MemberStatus struct {
 	IsDiskHung bool `json:"disk_hung,omitempty"`
 	// IsReplacement means that the data directory was not prepared for a new cluster, so that an empty catalog stays closed.
 	IsReplacement bool `json:"replacement,omitempty"`
+	// Contacts are the members that this one knows without its replicas. A release with fixed members reports none.
+	Contacts []credentials.Member `json:"contacts,omitempty"`
 }
 
-// IsServing reports whether every shard of the member follows a leader or is one.
+// IsServing reports whether every voter of the member follows a leader or is one.
 func (s *MemberStatus) IsServing() bool {
 	for _, shard := range s.Shards {
-		if !shard.HasLeader {
+		if !shard.HasLeader && !shard.IsNonVoter {
 			return false
 		}
 	}
@@ -56,6 +62,12 @@ type ShardStatus struct {
 	IsOverQuota bool `json:"is_over_quota,omitempty"`
 	// Damage is why the replica was stopped, until some minutes after it has been replaced.
 	Damage string `json:"damage,omitempty"`
+	// Configuration is the newest that the replica has applied, or will apply from its own log. It is nil for an empty disk.
+	Configuration *ShardConfiguration `json:"configuration,omitempty"`
+	// ReplicaID is the Replica.ID to which the disk belongs, or 0.
+	ReplicaID uint64 `json:"replica_id,omitempty"`
+	// IsNonVoter means that the member is a learner of the shard, or has no part in it.
+	IsNonVoter bool `json:"is_non_voter,omitempty"`
 }
 
 // ShardChecksumRequest selects the entries of a shard up to Revision, or all for 0.

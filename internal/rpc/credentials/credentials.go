@@ -42,12 +42,12 @@ const ServerName = "vodstore.internal"
 
 const identityFormatVersion = 1
 
-// Identity is the part of a cluster's configuration that is fixed by init.
+// Identity is the part of a cluster's configuration that init writes.
 type Identity struct {
 	FormatVersion int      `json:"format_version"`
 	ClusterID     string   `json:"cluster_id"`
 	ShardCount    int      `json:"shard_count"`
-	Members       []Member `json:"metadata_members"`
+	Members       []Member `json:"metadata_members"` // the voters of a new catalog; later, the first contacts
 }
 
 // Member is a configured metadata member.
@@ -59,10 +59,11 @@ type Member struct {
 // Credentials is a loaded credentials directory.
 type Credentials struct {
 	Identity
-	Directory string
-	authority *x509.CertPool
-	keys      atomic.Pointer[nodeKeys]
-	notBefore time.Time // the latest of the certificates that Load has read
+	Directory      string
+	authority      *x509.CertPool
+	keys           atomic.Pointer[nodeKeys]
+	learnedMembers atomic.Pointer[[]Member]
+	notBefore      time.Time // the latest of the certificates that Load has read
 }
 
 // Load reads the credentials in directory.
@@ -101,20 +102,51 @@ func Load(directory string) (*Credentials, error) {
 	return loaded, nil
 }
 
-// ReloadIdentity returns Identity with the addresses that IdentityFile has now for its members. It
-// ignores a file that is invalid or belongs to another cluster.
-func (c *Credentials) ReloadIdentity() Identity {
+// ResolveMember returns member with the address that the identity has for its name, if it has one.
+func (i Identity) ResolveMember(member Member) Member {
+	if index := FindMember(i.Members, member.Name); index >= 0 {
+		return i.Members[index]
+	}
+	return member
+}
+
+// FindMember returns the index of the member name, or -1.
+func FindMember(members []Member, name string) int {
+	return slices.IndexFunc(members, func(member Member) bool { return member.Name == name })
+}
+
+// MergeMembers returns the first member of each name.
+func MergeMembers(lists ...[]Member) (merged []Member) {
+	for _, member := range slices.Concat(lists...) {
+		if FindMember(merged, member.Name) < 0 {
+			merged = append(merged, member)
+		}
+	}
+	return merged
+}
+
+// SetMembers replaces the members of ReloadIdentity by those that the catalog has reported.
+func (c *Credentials) SetMembers(members []Member) { c.learnedMembers.Store(&members) }
+
+// ReadStoredIdentity returns what IdentityFile has now, or Identity if that is invalid or belongs to another cluster.
+func (c *Credentials) ReadStoredIdentity() Identity {
 	var stored Identity
 	text, err := os.ReadFile(c.Path(IdentityFile))
 	if err != nil || json.Unmarshal(text, &stored) != nil || stored.ClusterID != c.ClusterID {
 		return c.Identity
 	}
-	reloaded := c.Identity
-	reloaded.Members = slices.Clone(c.Members)
-	for _, member := range stored.Members {
-		if index := slices.IndexFunc(c.Members, func(known Member) bool { return known.Name == member.Name }); index >= 0 {
-			reloaded.Members[index] = member
-		}
+	return stored
+}
+
+// ReloadIdentity returns Identity with the members of SetMembers, at the addresses that IdentityFile has now.
+func (c *Credentials) ReloadIdentity() Identity {
+	reloaded, stored := c.Identity, c.ReadStoredIdentity()
+	if learned := c.learnedMembers.Load(); learned != nil {
+		reloaded.Members = *learned
+	}
+	reloaded.Members = slices.Clone(reloaded.Members)
+	for index, member := range reloaded.Members {
+		reloaded.Members[index] = stored.ResolveMember(member)
 	}
 	return reloaded
 }

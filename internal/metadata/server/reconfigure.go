@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/membership"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	planInterval, stepInterval = time.Second, 100 * time.Millisecond
+	stepTimeout                = 2 * time.Second
+	// outdatedElectionCount is how many election timeouts a replica waits for a leader to send it the changes that it lacks.
+	outdatedElectionCount = 5
+)
+
+var errOutdated = errors.New("the replica has no leader, and lacks a change of the shard's members")
+
+// followPlan moves the shards that this member leads towards the plan, until ctx ends. It keeps no
+// state, so the next leader continues after a crash.
+func (m *member) followPlan(ctx context.Context, store *kv.Store) {
+	for delay := planInterval; wait.Sleep(ctx, delay); {
+		delay = planInterval
+		readContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		plan, _, err := membership.ReadPlan(readContext, store)
+		cancel()
+		if err != nil || plan == nil {
+			continue
+		}
+		m.plan.Store(plan)
+		if err := m.saveContacts(plan.Members); err != nil {
+			m.node.Logger.Error("save "+contactsFile, "error", err)
+			continue
+		}
+		getSurvey := sync.OnceValue(func() *kv.Survey { return m.surveyMembers(ctx) })
+		var steps sync.WaitGroup
+		for _, replica := range m.replicas {
+			if status := replica.getStatus(); status.IsLeader && !plan.IsReached(replica.shardIndex, status.Configuration) {
+				delay = stepInterval
+				steps.Go(func() { replica.takeStep(ctx, plan, getSurvey()) })
+			}
+		}
+		steps.Wait()
+	}
+}
+
+func (r *replica) takeStep(ctx context.Context, plan *membership.Plan, survey *kv.Survey) {
+	server := r.server.Load()
+	if server == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	configuration := server.GetConfiguration()
+	step := plan.FindStep(r.shardIndex, configuration, survey)
+	var err error
+	switch {
+	case step.Action == membership.ActionAdd:
+		err = server.AddLearner(ctx, configuration, step.Replica.Member)
+	case step.Action == membership.ActionPromote:
+		err = server.PromoteLearner(ctx, step.Replica.ID)
+	case step.Action == membership.ActionRemove && step.Replica.Name == r.member.config.Name: // Its successor needs no election.
+		successors := plan.Shards[r.shardIndex]
+		step.Detail += " after a transfer of its leadership"
+		err = server.TransferLeadership(ctx, configuration.FindReplica(successors[r.shardIndex%len(successors)]).ID)
+	case step.Action == membership.ActionRemove:
+		err = server.RemoveReplica(ctx, step.Replica.ID)
+	default:
+		return
+	}
+	r.logger.Info("change of members", "step", step.Detail, "error", err)
+}
+
+func (m *member) isLeaving(shardIndex int) bool {
+	plan := m.plan.Load()
+	return plan != nil && !slices.Contains(plan.Shards[shardIndex], m.config.Name)
+}
+
+// checkConfiguration returns the error with which the running replica, which last had a leader at servedAt, must start again.
+func (r *replica) checkConfiguration(survey *kv.Survey, servedAt time.Time) error {
+	own := r.getStatus()
+	if slices.Contains(own.Configuration.RemovedIDs, own.ReplicaID) {
+		return etcdadapter.ErrRemoved
+	} else if survey == nil || survey.FindConfiguration(r.shardIndex) == nil {
+		return nil
+	}
+	newest := survey.FindConfiguration(r.shardIndex)
+	servingCount, voterCount := survey.CountServingVoters(r.shardIndex)
+	if servingCount > 0 && slices.Contains(newest.RemovedIDs, own.ReplicaID) {
+		return etcdadapter.ErrRemoved
+	}
+	// It stays while a voter is unreachable, because it could then not start again.
+	isForced := time.Now().UnixNano() < r.member.forcedUntil.Load()
+	reachable := slices.DeleteFunc(survey.ListVoters(r.shardIndex), func(voter kv.MemberStatus) bool { return voter.Err != nil })
+	if newest.CountSteps() > own.Configuration.CountSteps() && (servingCount > 0 || len(reachable) == voterCount || isForced) &&
+		time.Since(servedAt) > outdatedElectionCount*r.member.config.ElectionTimeout {
+		return errOutdated
+	}
+	return nil
+}
+
+// waitUntilAssigned returns when the member may have a replica of the shard, or ctx ends. Meanwhile it deletes a removed one.
+func (r *replica) waitUntilAssigned(ctx context.Context) {
+	for wait.Sleep(ctx, stepInterval) {
+		survey := r.member.survey.Load()
+		if survey == nil {
+			continue
+		}
+		configuration := survey.FindConfiguration(r.shardIndex)
+		if configuration == nil {
+			continue
+		} else if configuration.FindReplica(r.member.config.Name) != nil {
+			return
+		}
+		if slices.Contains(configuration.RemovedIDs, r.getStatus().ReplicaID) && membership.AreCurrent(configuration.ListVoters(), r.shardIndex, configuration, survey) {
+			r.removeFiles()
+		}
+	}
+}
+
+func (r *replica) removeFiles() {
+	err := r.files.Remove()
+	for _, suffix := range []string{incarnationSuffix, forcedRecoverySuffix} {
+		if removalErr := os.Remove(r.files.Directory + suffix); !errors.Is(removalErr, fs.ErrNotExist) {
+			err = errors.Join(err, removalErr)
+		}
+	}
+	r.logger.Info("deleted the removed replica", "error", err)
+	r.forcedRecovery.Store(nil)
+	r.mutex.Lock()
+	r.status.Incarnation, r.status.Damage, r.isDamaged = 0, "", false
+	r.mutex.Unlock()
+	r.loadPosition()
+}
