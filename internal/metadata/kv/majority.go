@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,6 +115,12 @@ func (m *memberSet) suspectMajority() (isLost bool) {
 	return !s.failedAt.IsZero() && !s.hasAnswerSince(s.failedAt) || time.Since(s.suspectedAt) >= CallTimeout
 }
 
+// isRefusal excludes a dial that has timed out. gRPC reports that until the next one succeeds, up to seconds after a partition has healed.
+func isRefusal(err error) bool {
+	message := status.Convert(err).Message()
+	return status.Code(err) == codes.Unavailable && !strings.Contains(message, "i/o timeout") && !strings.Contains(message, context.DeadlineExceeded.Error())
+}
+
 // probeMembers reports whether the members that refuse a serializable read leave no majority. A silent member may only be slow.
 func (m *memberSet) probeMembers() (isRefused bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -123,7 +130,7 @@ func (m *memberSet) probeMembers() (isRefused bool) {
 	for _, connection := range connections {
 		go func() {
 			_, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte{0}, Serializable: true})
-			results <- status.Code(err) != codes.Unavailable
+			results <- !isRefusal(err)
 		}()
 	}
 	counts := map[bool]int{}

@@ -24,7 +24,7 @@ import (
 // simulatedShard has the members a, b and c. It is polled each second, as by a gateway.
 type simulatedShard struct {
 	*Shard
-	dead, paused atomic.Value // strings of member names
+	dead, paused atomic.Value // strings of member names; in dead, a capital letter means that the last dial has timed out
 	hasNoLeader  atomic.Bool
 }
 
@@ -33,6 +33,8 @@ func (s *simulatedShard) serveCall(ctx context.Context, _ string, request, reply
 	for name := path.Base(connection.Target()); ; {
 		if strings.Contains(s.dead.Load().(string), name) {
 			return status.Error(codes.Unavailable, "connection refused")
+		} else if strings.Contains(s.dead.Load().(string), strings.ToUpper(name)) {
+			return status.Error(codes.Unavailable, `connection error: desc = "transport: Error while dialing: dial tcp 192.0.2.1:1: i/o timeout"`)
 		} else if !wait.Sleep(ctx, 5*time.Millisecond) {
 			return status.FromContextError(ctx.Err()).Err()
 		} else if !strings.Contains(s.paused.Load().(string), name) && (read.GetSerializable() || !s.hasNoLeader.Load()) {
@@ -81,6 +83,7 @@ func TestRequestsFailWithinASecondOnlyIfTheMajorityIsLost(t *testing.T) {
 		"all lack CPU time":      {paused: "abc", detectionTime: -1},
 		"all reach no other one": {detectionTime: CallTimeout + time.Second},
 		"a slow election":        {dead: "a", detectionTime: -1},
+		"1 dead, 1 redialled":    {dead: "aB", detectionTime: -1},
 		"1 is paused":            {paused: "a", detectionTime: -1},
 	} {
 		t.Run(name, func(t *testing.T) {
