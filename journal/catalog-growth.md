@@ -1,0 +1,40 @@
+# Changing the catalog's members online
+
+**Problem.** The voters of every shard were the members in `identity.json`. Another member needed a restore, which stops playback,
+and more members gave no capacity. [Start-up](metadata-startup.md) was safe because the voters were a constant.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Seal the shard, and start a new Raft group from its copy | The shard is silent while the copy loads: 23 s for 2.5 million records. |
+| Edit `identity.json` and restart one member at a time | Safe only if no two running members differ by more than one voter, which nothing enforces. It also needs new credentials everywhere. |
+| A command that performs the steps | A crash of the command leaves a learner behind, and two commands conflict. |
+| **A stored plan, and etcd's changes of one replica at a time** | Chosen. |
+
+## Design
+
+- **The voters belong to a shard**, and its database is their only record. Adding a member, removing one and moving a shard are the same three steps: add a learner, promote it, remove a voter.
+- **The plan** is one key in shard 0. Each leader derives its next step from the plan and from the members' statuses, so there is no progress to store or recover.
+- A step waits until every voter that stays has applied the previous one. That is stricter than Raft. It lets a replica refuse messages from IDs that it does not know, such as those of a cluster from before a restore.
+- A learner gets its data as a restarted member does, through a probe and a verified copy.
+- **An ID only advances**, from learner to voter to removed, and a name that returns gets a new one. The sum of those states orders configurations without a version number. A change that a database already reflects has no effect.
+- **Start-up without a leader** is safe because exactly one majority starts, so the winner needs the vote of the newest log. An old disk could count a smaller majority.
+  The members therefore take the newest configuration that any database or log has, wait for all of its voters, and write it into each database before etcd loads it.
+  A running replica with an older one and no leader restarts first.
+- **Clients** read the layout from one member after a failed call, and otherwise every 2 s, or 10 s while idle. It is only a hint, because a removed replica answers nothing.
+
+## Wrong guesses
+
+- A file beside each replica was to hold its configuration. Every crash between it and the database needed a rule, and a missing file would have made an edited `identity.json` the newest configuration. Reading the database and the log needs neither.
+- etcd's limit of one learner makes a refusal depend on the other replicas. A replica whose configuration is ahead of its log would then accept an entry that the others refused. The limit is off.
+- Clients first read the layout only every 10 s. A gateway that had just reported a complete change from 1 to 3 members lost the catalog when the first member was killed.
+- The first assignment moved shards between old members when one was added. Moving only from the busiest to the idlest member moves just the new one's share.
+
+## What remains
+
+- A process that starts needs one running member in its `identity.json`.
+- A backup that reads from a replica fails when that is removed, as when its member stops.
+- A restore begins with the members of `identity.json`, each holding every shard. The empty catalog can be spread before it.
