@@ -103,11 +103,15 @@ func (i *installation) replaceMember(flags ...string) string {
 func (i *installation) initializeMember(flags ...string) string {
 	output := i.RequireCatalogCommand(i.t, "init", append(flags, "--name", memberName, "--data-dir", i.GetProcess(memberName).DataDirectory)...)
 	i.start(cluster.RoleMetadata)
+	i.waitUntilMembersServe()
+	return output
+}
+
+func (i *installation) waitUntilMembersServe() {
 	i.waitUntil(func(t *assert.CollectT) {
 		output, err := i.RunCatalogCommand(i.t, "status")
 		require.NoError(t, err, output)
 	})
-	return output
 }
 
 // replaceDisks gives each storage node a newly formatted directory.

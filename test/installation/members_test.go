@@ -129,6 +129,7 @@ func TestMembersChangeOnlyAfterTheUpgrade(t *testing.T) {
 	upgrade(i.ListNames(cluster.RoleStorage)...)
 	requireRefusal("once metadata-0 is upgraded")
 	upgrade(memberName)
+	i.waitUntilMembersServe()
 	i.uploadVideo("second")
 	i.changeMembers(change, 3)
 	i.Kill(memberName)

@@ -37,7 +37,7 @@ func (g *memberGroup) requireNewIncarnation() {
 
 // readMetric returns the values of vodstore_metadata_<name>, or of name itself, of one member.
 func (g *memberGroup) readMetric(index int, name string) (values []float64) {
-	response, err := g.httpClient.Get("https://" + g.identity.Members[index].Address + "/metrics")
+	response, err := g.httpClient.Get("https://" + g.listMembers()[index].Address + "/metrics")
 	require.NoError(g.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

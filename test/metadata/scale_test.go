@@ -105,6 +105,8 @@ func BenchmarkCatalog(b *testing.B) {
 		"list":      g.listRandomPages,
 		"compact":   func() { g.compactShard(rand.IntN(g.client.ShardCount())) },
 		"backup":    g.writeBackup,
+		"grow":      func() { g.requireCatalogCommand("members", g.startJoiners(2)) },
+		"spread":    func() { g.requireCatalogCommand("members", "--replicas-per-shard=3") },
 		"restart":   func() { g.restartBusiestMember(syscall.SIGTERM) },
 		"kill":      func() { g.restartBusiestMember(syscall.SIGKILL) },
 	}

@@ -39,7 +39,7 @@ func (f *layoutFollower) observeCall(ctx context.Context, method string, request
 		f.hasCalls.Store(true)
 	}
 	err := invoke(ctx, method, request, reply, connection, options...)
-	if err != nil && ctx.Err() != context.Canceled && isTransient(err) { //nolint:errorlint // It is never wrapped.
+	if err != nil && ctx.Err() != context.Canceled && isTransient(err) {
 		select {
 		case f.failures <- struct{}{}:
 		default:
