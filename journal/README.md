@@ -82,6 +82,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [catalog-read-stalls](catalog-read-stalls.md): Traces of slow lookups. *Superseded by catalog-without-tricks.*
 - [starts-without-majority](starts-without-majority.md): Proving a minority's record current.
 - [change-log](change-log.md): The log of all writes.
+- [catalog-growth](catalog-growth.md): Adding and removing members while the cluster serves.
 
 ## Uploads and versions
 
@@ -160,6 +161,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [adaptive-players](adaptive-players.md): Players that choose their rung, calibrated against real ones.
 - [byte-path-baseline](byte-path-baseline.md): Replicas and fragments at their real size, against an nginx proxy.
 - [peak-on-machines](peak-on-machines.md): The peak with default settings on 225 and 1,800 servers.
+- [where-the-time-goes](where-the-time-goes.md): The limit of 225 servers, and what stands in its way.
 - [library-on-machines](library-on-machines.md): Ladders with read replicas on capped disks and on 1,800 servers.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
 - [scale](scale.md): Running 1,800 servers.
