@@ -125,14 +125,16 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
-		return w.spreadRemoval(ctx, write)
+		return w.spreadTakedown(ctx, write, nil)
 	} else if batch.Revision != 0 && !batch.OmitsWitnesses {
 		if err := write.spreadChange(ctx); err != nil {
 			return err
 		}
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.Availability != nil }) {
-		return w.spreadRemoval(ctx, write)
+		return w.spreadTakedown(ctx, write, nil)
+	} else if batch.MayHideFiles() { // A gateway without metadata proves each read of a file as it proves a start.
+		return w.spreadTakedown(ctx, write, write.isKnownDrained)
 	}
 	return nil
 }

@@ -72,20 +72,21 @@ func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder 
 	return true
 }
 
-// spreadRemoval returns nil once every gateway without metadata would learn of the removal of write, or stop serving.
-func (w *Writer) spreadRemoval(ctx context.Context, write *quorumWrite) error {
+// spreadTakedown returns nil once every gateway without metadata would learn of write, or stop serving. Such a gateway counts no node in isIgnored.
+func (w *Writer) spreadTakedown(ctx context.Context, write *quorumWrite, isIgnored map[video.NodeID]bool) error {
 	leased, err := w.listLeasedNodes(ctx, write.nodeTable)
 	if err != nil {
 		return fmt.Errorf("%w (video %q): %w", catalog.ErrTooFewInRange, write.VideoID, err)
 	}
-	if missedCount := write.writeToRange(ctx, write.listRange(leased)); missedCount > maxMissedNodes {
+	nodes := slices.DeleteFunc(write.listRange(leased), func(id video.NodeID) bool { return isIgnored[id] })
+	if missedCount := write.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
 		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)",
 			catalog.ErrTooFewInRange, missedCount, write.VideoID, maxMissedNodes, RetirementDelay)
 	}
 	return checkLostQuorum(leased, write.VideoID)
 }
 
-// checkLostQuorum refuses a removal while the nodes that were declared lost may be all that a gateway needs. No marker can reach such a gateway.
+// checkLostQuorum refuses a takedown while the nodes that were declared lost may be all that a gateway needs. No marker can reach such a gateway.
 func checkLostQuorum(leased cluster.RetiredNodes, videoID string) error {
 	var names []string
 	var retiredAt int64
@@ -98,7 +99,7 @@ func checkLostQuorum(leased cluster.RetiredNodes, videoID string) error {
 		return nil
 	}
 	slices.Sort(names)
-	return fmt.Errorf("%w (the removal of video %q has taken effect, except on a gateway that may be cut off together with the %d lost nodes %.200s; it is confirmed once they return, or from %s)",
+	return fmt.Errorf("%w (the takedown of video %q has taken effect, except on a gateway that may be cut off together with the %d lost nodes %.200s; it is confirmed once they return, or from %s)",
 		catalog.ErrTooFewInRange, videoID, len(names), strings.Join(names, " "), time.Unix(retiredAt, 0).Add(RetirementDelay).UTC().Format(time.RFC3339))
 }
 

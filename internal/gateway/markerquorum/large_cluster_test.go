@@ -252,8 +252,10 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterRunningNodesAreDeclaredLost(t *t
 				poller.updateNodes(createNodes(nodeCount), cutOffAt)
 				poller.pollNodes(t.Context(), cutOffAt)
 				hasEvidence := !poller.removals.GetPollTime(markers.GetPartition("film")).IsZero()
-				err := writer.Write(t.Context(), catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}})
-				require.Equal(t, hasEvidence, err != nil, "survivorCount=%d age=%s: %v", survivorCount, age, err)
+				for _, takedown := range []video.Marker{{IsDeleted: true}, {Availability: &video.Availability{}}, {DenyList: &video.DenyList{}}, {PatternChange: &video.PatternChange{Order: 2}}, {Hiding: &video.Hiding{}}} {
+					err := writer.Write(t.Context(), catalog.MarkerBatch{VideoID: "film", Revision: 10, Markers: []video.Marker{takedown}})
+					require.Equal(t, hasEvidence, err != nil, "survivorCount=%d age=%s marker=%+v: %v", survivorCount, age, takedown, err)
+				}
 			}
 		})
 	}

@@ -23,6 +23,8 @@ type history struct {
 	incarnation uint64
 	// requiresRange is set by a takedown, which is acknowledged only once every removal of its video has reached its range.
 	requiresRange bool
+	// requiresHideRange is the same for the hides of the video alone.
+	requiresHideRange bool
 	// hasPendingWrite is set by the commit of a change with markers.
 	hasPendingWrite atomic.Bool
 }

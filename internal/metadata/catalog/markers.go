@@ -23,7 +23,7 @@ const maxMarkerBatchBytes = 4 << 20
 var (
 	// ErrTooFewMarkers means that a write is committed, but would not survive the loss of the catalog.
 	ErrTooFewMarkers = fmt.Errorf("%w: a write is pending, because too few storage nodes stored its marker: repeat the request", kv.ErrUnavailable)
-	// ErrTooFewInRange is the ErrTooFewMarkers of a removal that would survive, but that a gateway without metadata may miss.
+	// ErrTooFewInRange is the ErrTooFewMarkers of a takedown that would survive, but that a gateway without metadata may miss.
 	ErrTooFewInRange = fmt.Errorf("%w", ErrTooFewMarkers)
 )
 
@@ -43,6 +43,13 @@ type MarkerBatch struct {
 	RebuiltIncarnation *uint64 `cbor:"-"`
 	// HasHomeQuorum, unless nil, receives whether the Homes alone have stored enough markers for a rebuild.
 	HasHomeQuorum *bool `cbor:"-"`
+}
+
+// MayHideFiles reports whether the batch is a commit that changes the public files of a stored version. Those of an upload have order 1.
+func (b *MarkerBatch) MayHideFiles() bool {
+	return b.Revision != 0 && slices.ContainsFunc(b.Markers, func(marker video.Marker) bool {
+		return marker.DenyList != nil || marker.Hiding != nil || marker.PatternChange != nil && marker.PatternChange.Order > 1
+	})
 }
 
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.

@@ -103,6 +103,7 @@ func (c *Catalog) EditPublicPatterns(ctx context.Context, id string, preconditio
 // EditFiles calls edit, and stores its changes in one transaction or returns ErrEditTooLarge. After a conflict it calls edit again.
 func (c *Catalog) EditFiles(ctx context.Context, id string, precondition video.Precondition, edit func(context.Context, *FileEdit) error) error {
 	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
+		getHistory(ctx).requiresHideRange = true
 		for passCount, startedAt := 1, time.Now(); ; passCount++ {
 			files, conditions, err := c.readFileEdit(ctx, id, precondition)
 			if err == nil {
@@ -228,7 +229,7 @@ func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit
 		return err
 	}
 	wasSent := false
-	err = c.updateOnce(ctx, id, &Receipt{}, func(context.Context) (*change, error) {
+	err = c.updateOnce(ctx, id, &Receipt{IsFileEdit: true}, func(context.Context) (*change, error) {
 		if wasSent {
 			return nil, errEditConflict
 		}

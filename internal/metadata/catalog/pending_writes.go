@@ -137,7 +137,7 @@ func (c *Catalog) ListPendingVideos(ctx context.Context, shardIndex int) (map[st
 // publishWrites publishes the pending writes of id. It must run within runConfirmed.
 func (s *shard) publishWrites(ctx context.Context, id string) error {
 	ranges := []kv.Range{getPendingRange(id)}
-	if getHistory(ctx).requiresRange {
+	if current := getHistory(ctx); current.requiresRange || current.requiresHideRange {
 		ranges = append(ranges, kv.GetPrefixRange(schema.UnspreadPrefix+id+schema.IDSeparator))
 	}
 	return s.forEachPendingVideo(bypassRebuildGate(ctx), ranges, s.publishEntries)
@@ -177,27 +177,28 @@ func (s *shard) publishEntries(ctx context.Context, entries []*mvccpb.KeyValue) 
 	if s.catalog.markerWriter == nil {
 		return fmt.Errorf("%w (video %q; this process sends no markers)", ErrTooFewMarkers, parsePendingID(entries[0].Key))
 	}
-	var rangeErr error
+	var requiredErr error
+	isRangeComplete, current := true, getHistory(ctx)
 	for chunk := range slices.Chunk(entries, kv.EntriesPerBatch/2) {
 		batches, err := s.decodeBatches(ctx, chunk)
 		for index := 0; index < len(batches) && err == nil; index++ {
 			if err = s.catalog.writeCommitMarkers(ctx, batches[index]); errors.Is(err, ErrTooFewInRange) {
-				rangeErr, err = err, nil
+				if current.requiresRange || current.requiresHideRange && batches[index].MayHideFiles() {
+					requiredErr = err
+				}
+				isRangeComplete, err = false, nil
 			}
 		}
 		if err != nil { // The nodes reject the markers of an earlier incarnation.
-			return cmp.Or(s.checkHistory(ctx, getHistory(ctx)), err)
+			return cmp.Or(s.checkHistory(ctx, current), err)
 		}
 		// update requires the history of ctx, so no rebuild has begun before the markers were stored.
-		next := newPublication(chunk, rangeErr == nil)
+		next := newPublication(chunk, isRangeComplete)
 		if err := s.update(WithAttempt(ctx, nil), func(context.Context) (*change, error) { return next, nil }); err != nil {
 			return err
 		}
 	}
-	if !getHistory(ctx).requiresRange {
-		return nil
-	}
-	return rangeErr
+	return requiredErr
 }
 
 // newPublication returns the change that follows the markers of entries.

@@ -216,6 +216,19 @@ func TestRemovalThatMissesItsRangeIsVisibleButNotAcknowledged(t *testing.T) {
 	})
 }
 
+func TestHideThatMissesItsRangeIsVisibleButNotAcknowledged(t *testing.T) {
+	runWithPendingFixture(t, func(f *pendingFixture) {
+		f.writer.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error { return catalog.ErrTooFewInRange })
+		for range 2 { // The second call changes nothing.
+			require.ErrorIs(f, f.writer.SetPublicPatterns(f.Context(), "pilot", video.Precondition{}, []string{"poster.jpg"}), catalog.ErrTooFewInRange)
+		}
+		_, current, err := f.writer.GetCurrentPatterns(f.Context(), "pilot")
+		require.NoError(f, err)
+		require.Equal(f, []string{"poster.jpg"}, current.Patterns)
+		require.ErrorIs(f, f.writer.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}), catalog.ErrTooFewInRange)
+	})
+}
+
 func TestControllerPublishesAnAbandonedDeleteAndItsPurges(t *testing.T) {
 	runWithPendingFixture(t, func(f *pendingFixture) {
 		ctx, cancel := context.WithCancel(f.Context())

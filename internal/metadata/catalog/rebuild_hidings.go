@@ -35,6 +35,7 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 		if err := checkChallenge(ctx); err != nil {
 			return err
 		}
+		getHistory(ctx).requiresHideRange = true
 		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(ctx context.Context) (*change, error) {
 			next := &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), schema.EncodeValue(hiding))}, markers: newHidingBatch(id, hiding)}
 			next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPublicFiles, nil, getActor(ctx), c.Now())}

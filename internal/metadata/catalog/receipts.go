@@ -34,6 +34,7 @@ type Receipt struct {
 	Current, Replaced []byte `cbor:",omitempty"`
 	Purge             *Purge `cbor:",omitempty"`
 	IsDelete          bool   `cbor:",omitempty"`
+	IsFileEdit        bool   `cbor:",omitempty"`
 	// RequiresRange means that the write has changed the availability.
 	RequiresRange bool `cbor:",omitempty"`
 	// HidingID identifies the video.Hiding of a hide during a rebuild.
@@ -218,6 +219,7 @@ func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDi
 
 // completeWrite also repeats the markers, because a gateway of v0.7.0 stores a receipt without a pending write.
 func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
+	getHistory(ctx).requiresHideRange = receipt.IsFileEdit || receipt.HidingID != nil
 	switch getHistory(ctx).requiresRange = receipt.IsDelete || receipt.Purge != nil && !receipt.Purge.IsErasure || receipt.RequiresRange; {
 	case receipt.IsComplete:
 		return nil
