@@ -56,6 +56,8 @@ type deletion struct {
 	pendingVersions            []video.Version
 	affectsVideo, deletesVideo bool
 	precondition               video.Precondition
+	// missesMirroredVideo means that the keys are absent, but may be those of the video at the site which it was copied from.
+	missesMirroredVideo bool
 }
 
 func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned deletion) {
@@ -71,6 +73,7 @@ func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned 
 		}
 		planned.affectsVideo = planned.affectsVideo || committed != nil
 	}
+	planned.missesMirroredVideo = len(planned.operations) == 0 && v.video != nil && v.video.Origin != (video.Version{}) && v.video.Origin.IsSibling(v.video.Version)
 	for _, candidate := range v.Snapshots {
 		// The last object of a video without an entry counts as one.
 		losesEntry := slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(candidate.EntryKeys, key) }) || v.isEmpty()
@@ -95,6 +98,8 @@ func (s *Store) deleteKeys(ctx context.Context, d directory, keys []string, mayD
 	}
 	if err := plan(); err != nil {
 		return err
+	} else if planned.missesMirroredVideo {
+		return api.NewProblem(http.StatusConflict, "video %q was mirrored from another site, which has its objects: delete it with `vodstore delete`", d.videoID)
 	}
 	if len(planned.operations) > 0 {
 		defer s.scheduleCompaction(d)
