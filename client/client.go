@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type Client struct {
 	// trailerClient sends the requests that have a trailer. By default it uses only HTTP/1.1; see omitTrailerOnHTTP2.
 	trailerClient *http.Client
 	gatewayIndex  atomic.Int32
+	// unreachableAt has the time.Time of each gateway's last transfer without a response.
+	unreachableAt sync.Map
 }
 
 // New returns a client. It sends no request.

@@ -30,7 +30,7 @@ func (c *Client) ListChanges(ctx context.Context, options ChangeOptions) (list *
 	if query["operation"] = options.Operations; options.Limit > 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))
 	}
-	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/changes?" + query.Encode()}, nil, &list)
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/changes?" + query.Encode(), probeTimeout: takedownProbeTimeout}, nil, &list)
 	return list, err
 }
 

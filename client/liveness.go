@@ -6,16 +6,17 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
+	"time"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-// watchGateway probes a gateway during a request that may be silent for long, and calls onTimeout if it hangs.
-func (c *Client) watchGateway(ctx context.Context, gateway string, onTimeout func()) (stop func()) {
+// watchGateway probes a gateway during a request that may be silent for long, and calls onTimeout if a probe takes timeout.
+func (c *Client) watchGateway(ctx context.Context, gateway string, timeout time.Duration, onTimeout func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		for wait.Sleep(ctx, c.config.IdleTimeout/3) {
-			if c.isUnresponsive(ctx, gateway) {
+		for wait.Sleep(ctx, timeout/3) {
+			if c.isUnresponsive(ctx, gateway, timeout) {
 				onTimeout()
 				return
 			}
@@ -25,8 +26,8 @@ func (c *Client) watchGateway(ctx context.Context, gateway string, onTimeout fun
 }
 
 // isUnresponsive is false after a refused connection, because a gateway that shuts down still finishes its requests.
-func (c *Client) isUnresponsive(ctx context.Context, gateway string) bool {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.config.IdleTimeout, errIdle)
+func (c *Client) isUnresponsive(ctx context.Context, gateway string, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errIdle)
 	defer cancel()
 	var hasStarted atomic.Bool // A transport that limits its connections may never send the probe.
 	trace := &httptrace.ClientTrace{

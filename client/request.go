@@ -36,6 +36,8 @@ type request struct {
 	body         io.Reader
 	size         int64         // of body; -1 if unknown
 	idleTimeout  time.Duration // 0 selects Config.IdleTimeout
+	// probeTimeout, unless 0, leaves a hung gateway for another before idleTimeout. A slow one answers the probe.
+	probeTimeout time.Duration
 	// slowResponse allows processingTimeout between the end of the request and the response.
 	slowResponse bool
 	// hasNoEffect omits the idempotency key.
@@ -81,7 +83,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
 	if call.slowResponse {
-		defer c.watchGateway(ctx, gateway, func() { cancel(errIdle) })()
+		defer c.watchGateway(ctx, gateway, c.config.IdleTimeout, func() { cancel(errIdle) })()
+	} else if call.probeTimeout > 0 && len(c.config.Gateways) > 1 {
+		defer c.watchGateway(ctx, gateway, call.probeTimeout, func() { cancel(errIdle) })()
 	}
 	httpClient := c.config.HTTPClient
 	if call.trailer != nil || call.needsOwnConnection {

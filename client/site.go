@@ -2,11 +2,20 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/api"
+)
+
+const (
+	// takedownProbeTimeout is that of the calls through which a takedown must reach a standby within 10 s.
+	takedownProbeTimeout, transferProbeTimeout = 3 * time.Second, 10 * time.Second
+	gatewayAvoidanceDuration                   = time.Minute
 )
 
 // GetSite returns the cluster's role and, if withMirrors is set, the progress of its mirrors.
@@ -15,7 +24,7 @@ func (c *Client) GetSite(ctx context.Context, withMirrors bool) (site *api.Site,
 	if withMirrors {
 		path += "?with_mirrors=true"
 	}
-	err = c.callJSON(ctx, request{method: http.MethodGet, path: path}, nil, &site)
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: path, probeTimeout: takedownProbeTimeout}, nil, &site)
 	return site, err
 }
 
@@ -50,36 +59,58 @@ func (c *Client) WaitUntilMirrored(ctx context.Context, id string) error {
 
 // PutMirrorProgress stores a checkpoint.
 func (c *Client) PutMirrorProgress(ctx context.Context, progress *api.MirrorProgress) error {
-	return c.callJSON(ctx, request{method: http.MethodPut, path: "/v1/mirror/progress", hasNoEffect: true}, progress, nil)
+	return c.callJSON(ctx, request{method: http.MethodPut, path: "/v1/mirror/progress", hasNoEffect: true, probeTimeout: takedownProbeTimeout}, progress, nil)
 }
 
 // GetSnapshots takes up to api.MaxSnapshotCount IDs.
 func (c *Client) GetSnapshots(ctx context.Context, ids []string) (list *api.SnapshotList, err error) {
-	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/mirror/snapshots?" + url.Values{"id": ids}.Encode()}, nil, &list)
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/mirror/snapshots?" + url.Values{"id": ids}.Encode(), probeTimeout: takedownProbeTimeout}, nil, &list)
 	return list, err
 }
 
 // ApplySnapshots sends another site's snapshots.
 func (c *Client) ApplySnapshots(ctx context.Context, list *api.SnapshotList) ([]api.SnapshotResult, error) {
 	var results api.SnapshotResultList
-	err := c.callJSON(ctx, request{method: http.MethodPost, path: "/v1/mirror/snapshots", hasNoEffect: true}, list, &results)
+	err := c.callJSON(ctx, request{method: http.MethodPost, path: "/v1/mirror/snapshots", hasNoEffect: true, probeTimeout: takedownProbeTimeout}, list, &results)
 	return results.Results, err
 }
 
 // OpenStoredVersion returns the stored form of a version, which the caller closes. It makes one attempt, like PutStoredVersion.
 func (c *Client) OpenStoredVersion(ctx context.Context, gatewayNumber int, id, version string) (io.ReadCloser, error) {
-	call := request{method: http.MethodGet, path: "/v1/mirror/videos/" + id + "?version=" + version, needsOwnConnection: true}
-	response, err := c.send(ctx, c.config.Gateways[gatewayNumber%len(c.config.Gateways)], call)
-	if err != nil {
+	call := request{method: http.MethodGet, path: "/v1/mirror/videos/" + id + "?version=" + version, needsOwnConnection: true, probeTimeout: transferProbeTimeout}
+	gateway := c.selectTransferGateway(gatewayNumber)
+	response, err := c.send(ctx, gateway, call)
+	if c.recordTransferResult(gateway, err); err != nil {
 		return nil, err
 	}
 	return response.Body, nil
 }
 
 // PutStoredVersion sends the result of OpenStoredVersion, followed by an api.SnapshotList of the video. size is -1 if it is unknown.
-// It makes one attempt, to the gateway of gatewayNumber modulo their count.
+// It makes one attempt, to a gateway that gatewayNumber selects.
 func (c *Client) PutStoredVersion(ctx context.Context, gatewayNumber int, id string, body io.Reader, size int64) (result api.SnapshotResult, err error) {
-	call := request{method: http.MethodPut, path: "/v1/mirror/videos/" + id, body: body, size: size, hasNoEffect: true, needsOwnConnection: true}
-	err = c.sendAndDecode(ctx, c.config.Gateways[gatewayNumber%len(c.config.Gateways)], call, &result)
+	call := request{method: http.MethodPut, path: "/v1/mirror/videos/" + id, body: body, size: size, hasNoEffect: true, needsOwnConnection: true, probeTimeout: transferProbeTimeout}
+	gateway := c.selectTransferGateway(gatewayNumber)
+	err = c.sendAndDecode(ctx, gateway, call, &result)
+	c.recordTransferResult(gateway, err)
 	return result, err
+}
+
+// selectTransferGateway returns that of gatewayNumber modulo the count of those that were not recently unreachable.
+func (c *Client) selectTransferGateway(gatewayNumber int) string {
+	gateways := slices.DeleteFunc(slices.Clone(c.config.Gateways), func(gateway string) bool {
+		stored, _ := c.unreachableAt.Load(gateway)
+		failedAt, _ := stored.(time.Time)
+		return time.Since(failedAt) < gatewayAvoidanceDuration
+	})
+	if len(gateways) == 0 {
+		gateways = c.config.Gateways
+	}
+	return gateways[gatewayNumber%len(gateways)]
+}
+
+func (c *Client) recordTransferResult(gateway string, err error) {
+	if errors.Is(err, ErrUnreachable) {
+		c.unreachableAt.Store(gateway, time.Now())
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -119,6 +121,22 @@ func TestTakedownsReachTheStandbyOrEndItsLease(t *testing.T) {
 	standby.link.isCut.Store(false)
 	standby.waitForStatus(segments["kept"], http.StatusOK)
 	standby.waitForStatus(segments["deleted"], http.StatusNotFound)
+}
+
+func TestPausedGatewayDelaysNoTakedown(t *testing.T) {
+	t.Parallel()
+	primary, standby := startSites(t, localcluster.Config{Gateways: 2})
+	record := primary.uploadPackage("deleted")
+	primary.startMirror(standby)
+	primary.waitUntilEqual(standby)
+	for _, paused := range []*site{primary, standby} {
+		require.NoError(t, paused.Signal(paused.ListNames(cluster.RoleGateway)[0], syscall.SIGSTOP))
+		paused.Gateways = paused.Gateways[1:]
+	}
+	require.NoError(t, must(primary.NewClient()).DeleteVideo(t.Context(), record.ID))
+	deletedAt := time.Now()
+	standby.waitForStatus(record.PlaybackPath, http.StatusNotFound)
+	require.Less(t, time.Since(deletedAt), 25*time.Second, "the mirror has waited for its idle timeout")
 }
 
 func TestFailbackLosesNoWriteOfEitherSite(t *testing.T) {
