@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -149,10 +150,18 @@ func (s *site) waitForStatus(path string, expected int) {
 	s.waitUntil(func(t *assert.CollectT) { require.Equal(t, expected, s.getStatus(path), path) })
 }
 
-// startStream returns the paths of all playlists and segments of a new stream.
-func (s *site) startStream(playlistPath string) (paths []string) {
+func (s *site) startStream(playlistPath string) []string {
+	paths, err := s.listStreamPaths(playlistPath)
+	require.NoError(s.t, err)
+	return paths
+}
+
+// listStreamPaths returns the paths of all playlists and segments of a new stream.
+func (s *site) listStreamPaths(playlistPath string) (paths []string, _ error) {
 	status, playlist := s.getPath(playlistPath)
-	require.Equal(s.t, http.StatusOK, status, "%s", playlist)
+	if status != http.StatusOK {
+		return nil, fmt.Errorf("%s has status %d, expected 200: %s", playlistPath, status, playlist)
+	}
 	for line := range strings.Lines(string(playlist)) {
 		if _, rest, hasURI := strings.Cut(line, `URI="`); hasURI {
 			line, _, _ = strings.Cut(rest, `"`)
@@ -160,14 +169,16 @@ func (s *site) startStream(playlistPath string) (paths []string) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
-		relative, err := url.Parse(line)
-		require.NoError(s.t, err)
-		path := (&url.URL{Path: playlistPath}).ResolveReference(relative).String()
+		path := (&url.URL{Path: playlistPath}).ResolveReference(must(url.Parse(line))).String()
 		if paths = append(paths, path); strings.HasSuffix(path, ".m3u8") {
-			paths = append(paths, s.startStream(path)...)
+			nested, err := s.listStreamPaths(path)
+			if err != nil {
+				return nil, err
+			}
+			paths = append(paths, nested...)
 		}
 	}
-	return paths
+	return paths, nil
 }
 
 func (s *site) getLink(id string, options client.LinkOptions) string {
