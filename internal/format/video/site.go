@@ -36,11 +36,13 @@ type Site struct {
 	Lease time.Duration `cbor:"6,keyasint,omitempty"`
 	// NeedsMerge means that a standby was the primary, and may have writes that its successor lacks.
 	NeedsMerge bool `cbor:"7,keyasint,omitempty"`
+	// IsUnmerged means that a primary was promoted while it had NeedsMerge. The sites have then diverged at MirroredUntil, of its own clock.
+	IsUnmerged bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Promote returns the state of a standby that becomes the primary at now.
 func (s Site) Promote(now, mirroredUntil time.Time) Site {
-	return Site{Epoch: s.Epoch + 1, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease}
+	return Site{Epoch: s.Epoch + 1, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease, IsUnmerged: s.NeedsMerge}
 }
 
 // Demote returns the state of a primary that becomes a standby, and has every takedown from before currentAt.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"strings"
@@ -56,16 +57,19 @@ func (s *simulation) mirrorVideo(copiesBytes bool) {
 	state, err := s.standby.catalog.GetSite(s.Context())
 	require.NoError(s, err)
 	s.sendSnapshot(s.primary, s.standby, false, copiesBytes)
-	require.NoError(s, s.standby.local.PutMirrorProgress(s.Context(), &api.MirrorProgress{
-		SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: time.Now(),
-	}))
+	progress := &api.MirrorProgress{SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: time.Now()}
+	if copiesBytes {
+		progress.CaughtUpAt = progress.SourceTime
+	}
+	require.NoError(s, errors.Join(s.standby.local.PutMirrorProgress(s.Context(), progress), s.primary.local.PutMirrorProgress(s.Context(), progress)))
 	if copiesBytes {
 		require.Equal(s, s.describeVideo(s.primary, s.ids[0]), s.describeVideo(s.standby, s.ids[0]))
 	}
 }
 
 // runHistory takes steps that are separated by commas: a write of the primary, `mirror`, `mirror-settings`, `wait`,
-// `promote`, then writes after `former` or `promoted`, and `failback`. It runs one step at a time, so it is deterministic.
+// `promote`, then writes after `former` or `promoted`, and `failback`. `promote-former` fences and promotes the former
+// primary before its merge, which exchanges the two names. It runs one step at a time, so it is deterministic.
 func (s *simulation) runHistory(history string) {
 	s.logStep("%s", history)
 	s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
@@ -79,6 +83,11 @@ func (s *simulation) runHistory(history string) {
 			time.Sleep(time.Minute)
 		case "promote":
 			partition = s.promoteStandby()
+		case "promote-former":
+			s.primary, s.standby = s.standby, s.primary
+			s.demoteSite(s.standby, api.StandbyUpdate{})
+			s.promoteStandby()
+			partition.former, partition.promoted = s.primary, s.standby
 		case "former":
 			partition.write(s.primary, s.ids[0], kind)
 		case "promoted":
@@ -110,7 +119,13 @@ func (s *simulation) generateHistory() string {
 			addSteps(3, []string{""}, allWrites...)
 			addSteps(3, []string{""}, "mirror", "mirror-settings", "wait", "wait")
 		}
-		steps = append(steps, "promote")
+		if s.random.drawIndex(4) == 0 {
+			steps = append(steps, "wait", "mirror", "promote")
+			addSteps(5, []string{"former ", "promoted "}, allWrites...)
+			steps = append(steps, "promote-former")
+		} else {
+			steps = append(steps, "promote")
+		}
 		addSteps(8, []string{"former ", "promoted "}, allWrites...)
 		steps = append(steps, "failback")
 	}
@@ -146,13 +161,26 @@ func TestUndeleteAfterAFailbackKeepsTakedowns(t *testing.T) {
 	}
 }
 
-func TestFailbackKeepsTakedowns(t *testing.T) {
+// The former primary's expiry of a version is recorded like a purge.
+func TestFailbackDestroysNoVersionToWhichThePrimaryHasRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, mirror, upload, mirror, promote, promoted rollback, former purge, former upload, failback")
+		require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "v0 IsWithdrawn:true")
+	})
+}
+
+func TestFailbackKeepsWritesAndTakedowns(t *testing.T) {
 	for name, history := range map[string]string{
-		"rollback to a purged version":    "upload, mirror, upload, wait, mirror, promote, promoted rollback, former purge, failback",
-		"undelete of a purged version":    "upload, mirror, promote, former upload, former purge, former delete, promoted delete, promoted undelete, failback",
-		"withdrawal of a purged version":  "upload, mirror, promote, former withdraw, promoted upload, promoted purge, failback",
-		"withdrawal before another video": "upload, mirror, promote, promoted withdraw, former delete, former upload, failback",
-		"publication of a purged version": "upload, mirror, upload, purge, delete, wait, mirror, promote, promoted undelete, promoted release, failback",
+		"rollback to a purged version":         "upload, mirror, upload, wait, mirror, promote, promoted rollback, former purge, failback",
+		"undelete of a purged version":         "upload, mirror, promote, former upload, former purge, former delete, promoted delete, promoted undelete, failback",
+		"withdrawal of a purged version":       "upload, mirror, promote, former withdraw, promoted upload, promoted purge, failback",
+		"withdrawal before another video":      "upload, mirror, promote, promoted withdraw, former delete, former upload, failback",
+		"delete before a second promotion":     "upload, mirror, promote, former delete, promote-former, failback",
+		"withdrawal before a second promotion": "upload, mirror, promote, former withdraw, promote-former, failback",
+		"upload before a second promotion":     "upload, mirror, promote, former upload, promote-former, failback",
+		"publication of a purged version":      "upload, mirror, upload, purge, delete, wait, mirror, promote, promoted undelete, promoted release, failback",
 	} {
 		t.Run(name, func(t *testing.T) { testHistory(t, 0, func(*simulation) string { return history }) })
 	}

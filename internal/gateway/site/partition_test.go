@@ -2,6 +2,7 @@ package site
 
 import (
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +24,11 @@ type partition struct {
 	descriptions map[*modelSite]map[string]string
 	currents     map[*modelSite]map[string]*video.Placement
 	purged       []video.Reference
+	// hasOwnHides marks an ID that only the promoted site has a deny list for, from a deleted video. A merge keeps that.
+	hasOwnHides map[string]bool
 }
+
+var fileFlags = regexp.MustCompile(" (true|false)")
 
 func (s *simulation) promoteStandby() *partition {
 	site, err := s.standby.local.GetSite(s.Context(), false)
@@ -49,15 +54,23 @@ func (p *partition) write(writer *modelSite, id string, kinds ...string) {
 
 func (p *partition) recordStates() {
 	p.descriptions, p.currents = map[*modelSite]map[string]string{}, map[*modelSite]map[string]*video.Placement{}
-	for writer := range p.writes {
+	p.hasOwnHides = map[string]bool{}
+	for _, writer := range []*modelSite{p.former, p.promoted} {
 		p.descriptions[writer], p.currents[writer] = map[string]string{}, map[string]*video.Placement{}
 		for _, id := range p.ids {
 			p.descriptions[writer][id] = p.describeVideo(writer, id)
 			p.currents[writer][id], _ = writer.catalog.GetVideo(p.Context(), id) // describeVideo has checked the error.
 			state, err := writer.catalog.GetVideoState(p.Context(), id)
 			require.NoError(p, err)
+			if writer == p.former {
+				p.hasOwnHides[id] = state.DenyList == nil
+			} else {
+				p.hasOwnHides[id] = p.hasOwnHides[id] && state.DenyList != nil && state.GetCurrent() == nil
+			}
 			for version := range state.RemovalOrders {
-				p.purged = append(p.purged, video.Reference{ID: id, Version: version})
+				if !hasSibling(state, version) { // Otherwise an operator has published it again after a conflict.
+					p.purged = append(p.purged, video.Reference{ID: id, Version: version})
+				}
 			}
 		}
 	}
@@ -77,11 +90,15 @@ func (p *partition) checkFailback() {
 	}
 }
 
+func (p *partition) isPurged(placement *video.Placement) bool {
+	return placement != nil && slices.ContainsFunc(p.purged, func(purged video.Reference) bool { return purged.Version.IsSibling(placement.Version) })
+}
+
 // checkVersionsAreStored requires the bytes of each site's current version, unless a client has purged them.
 func (p *partition) checkVersionsAreStored(id string) {
 	for writer, currents := range p.currents {
 		current := currents[id]
-		if current == nil || slices.ContainsFunc(p.purged, func(purged video.Reference) bool { return purged.Version.IsSibling(current.Version) }) {
+		if current == nil || p.isPurged(current) {
 			continue
 		}
 		isStored := slices.ContainsFunc([]*modelSite{p.former, p.promoted}, func(site *modelSite) bool {
@@ -96,9 +113,12 @@ func (p *partition) checkVersionsAreStored(id string) {
 func (p *partition) checkWrites(id string) {
 	former, promoted, merged := p.descriptions[p.former][id], p.descriptions[p.promoted][id], p.describeVideo(p.promoted, id)
 	formerWrites, promotedWrites := p.writes[p.former][id], p.writes[p.promoted][id]
-	if len(promotedWrites) == 0 {
+	if len(promotedWrites) == 0 && !p.isPurged(p.currents[p.former][id]) {
+		if p.hasOwnHides[id] {
+			former, merged = fileFlags.ReplaceAllString(former, ""), fileFlags.ReplaceAllString(merged, "")
+		}
 		require.Equal(p, former, merged, "only the former primary has written video %s", id)
-	} else if promotedWrites[len(promotedWrites)-1] == "upload" {
+	} else if len(promotedWrites) > 0 && promotedWrites[len(promotedWrites)-1] == "upload" {
 		require.Equal(p, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)
 	}
 	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })

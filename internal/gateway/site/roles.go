@@ -105,9 +105,13 @@ func (s *Server) Promote(writer http.ResponseWriter, request *http.Request) erro
 		return err
 	}
 	return s.editSite(writer, request, body.Revision, func(state *catalog.SiteState) {
-		if state.IsStandby {
-			mirroredUntil := findLatestTime(listIncoming(list, s.clusterID, state), getSourceTime)
-			state.Site = state.Promote(s.catalog.Now(), mirroredUntil)
+		if state.NeedsMerge { // Its successor lacks the writes that it has not copied from here.
+			outgoing := groupMirrors(list, func(progress *api.MirrorProgress) bool {
+				return s.isOutgoing(*progress) && progress.TargetID == state.PeerID
+			})
+			state.Site = state.Promote(s.catalog.Now(), findLatestTime(outgoing, getCaughtUpTime))
+		} else if state.IsStandby {
+			state.Site = state.Promote(s.catalog.Now(), findLatestTime(listIncoming(list, s.clusterID, state), getSourceTime))
 		}
 	})
 }

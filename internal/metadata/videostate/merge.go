@@ -40,6 +40,9 @@ func Merge(local, former *Snapshot, site video.Site) (merged *Snapshot, conflict
 	if !site.MirroredUntil.IsZero() {
 		m.mirroredOrder = schema.EncodeTime(site.MirroredUntil.Add(-maxCommitDelay))
 	}
+	if site.IsUnmerged {
+		m.promotionOrder = max(1, m.mirroredOrder)
+	}
 	m.mergeVersions()
 	m.mergeRestrictions()
 	m.mergePatterns()
@@ -102,8 +105,12 @@ func (m *merger) adoptRestricted(current video.Record, availability video.Availa
 // hasTakenDown reports whether a purge or a delete of the former primary that was not mirrored covers the bytes of ours.
 func (m *merger) hasTakenDown(ours *video.Record) bool {
 	isDeleted := m.former.Current == nil || !m.former.Current.FirstCreatedAt.Equal(ours.FirstCreatedAt)
-	return m.former.Current != nil && m.former.HasRemoved(ours.Version) ||
-		isDeleted && m.former.DeletionOrder > m.local.DeletionOrder && schema.EncodeTime(ours.CreatedAt) < min(m.promotionOrder, m.former.DeletionOrder)
+	createdOrder := schema.EncodeTime(ours.CreatedAt)
+	isShared := createdOrder < m.promotionOrder || m.former.FindVersion(ours.Version) != nil || m.former.HasRemoved(ours.Version)
+	// An expiry is recorded like a purge, and must not destroy the target of a rollback. mergeRestrictions withdraws that.
+	mayBeRolledBack := !isDeleted && len(m.local.Versions)+len(m.local.Removed) > 1
+	return m.former.Current != nil && m.former.HasRemoved(ours.Version) && !mayBeRolledBack ||
+		isDeleted && isShared && m.former.DeletionOrder > max(m.local.DeletionOrder, createdOrder)
 }
 
 func (m *merger) mergeLiveVersions(ours, theirs *video.Record, isUnknown bool) {
