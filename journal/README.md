@@ -110,6 +110,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [dash](dash.md): DASH and DRM.
 - [track-roles](track-roles.md): The same tracks, roles and times in HLS and DASH.
 - [console-player](console-player.md): A player without a build step.
+- [trick-play](trick-play.md): I-frame playlists for scrubbing.
 - [player-compatibility](player-compatibility.md): What hls.js and Chromium need. *Partly superseded by track-padding.*
 - [transport-streams](transport-streams.md): Cut and concatenated recordings. *Partly superseded by track-padding.*
 
