@@ -18,15 +18,20 @@ import (
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
-func TestAudioIsReadOnceWithAFullCache(t *testing.T) {
-	t.Parallel()
+// encodeClip returns an MP4 file with video and audio.
+func encodeClip(t *testing.T) []byte {
 	file := filepath.Join(t.TempDir(), "clip.mp4")
 	arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=64 -f lavfi -i sine=d=64 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
 	output, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	source, err := os.ReadFile(file)
 	require.NoError(t, err)
+	return source
+}
 
+func TestAudioIsReadOnceWithAFullCache(t *testing.T) {
+	t.Parallel()
+	source := encodeClip(t)
 	const cacheBytes = 40 * segmentBytes
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, CacheBytes: cacheBytes})
 	popular := h.upload(t, "popular", generateContent(1, cacheBytes))

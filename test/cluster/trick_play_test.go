@@ -35,7 +35,7 @@ func TestTrickPlay(t *testing.T) {
 	operationCount := h.sumCounter(t, "trick_play_disk_operations_total")
 	require.InDelta(t, video.DataFragments*float64(sampleOffset+len(sample))/float64(len(segment))+0.5, operationCount, 0.5)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.InDelta(t, video.DataFragments+operationCount+1, h.countFragmentReads(t), 1, "the segment, the picture, and at most a manifest for each gateway")
+		require.Equal(t, video.DataFragments+operationCount, h.countFragmentReads(t), "the segment and the picture")
 	}, waitTimeout, pollInterval)
 
 	other := h.selectGateway(1)
@@ -71,4 +71,24 @@ func TestTrickPlay(t *testing.T) {
 			}
 		}
 	}, 10*time.Second, pollInterval)
+}
+
+func TestAudioDuringTrickPlayReadsOnlyItsFragments(t *testing.T) {
+	t.Parallel()
+	source := encodeClip(t)
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Policy: "static"})
+	record := decodeBody[api.Video](t, h.send(t, http.MethodPut, "/v1/videos/clip", source).requireStatus(t, http.StatusCreated))
+	directory := path.Dir(path.Dir(h.startStream(t, record)[0]))
+	h.get(t, directory+"/0/keyframe-0.m4s").requireStatus(t, http.StatusOK)
+	previousCount := h.readCounter(t, "cache_misses_total")
+	audioPaths := h.listURIs(t, directory+"/1/index.m3u8")
+	audio := h.readSegments(t, audioPaths)
+	missCount := h.readCounter(t, "cache_misses_total")
+	require.Less(t, missCount-previousCount, 2*len(audioPaths))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.Equal(t, missCount, h.countFragmentReads(t), "each miss reads one fragment")
+	}, waitTimeout, pollInterval)
+
+	h.get(t, directory+"/0/0.m4s").requireStatus(t, http.StatusOK)
+	require.Equal(t, audio, h.readSegments(t, audioPaths))
 }

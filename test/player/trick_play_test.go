@@ -46,6 +46,7 @@ func (e *environment) testFastForward(t *testing.T) {
 	runFFmpeg(t, directory, sources+h264+"-sc_threshold 0 -c:a aac file.mp4 -an -s 320x180 "+h264+"-sc_threshold 0 high.mp4")
 	file := e.uploadPath(t, &fixture{name: "forward-file"}, path.Join(directory, "file.mp4"))
 	title := e.uploadPath(t, &fixture{name: "forward-title", entry: "."}, directory)
+	require.Len(t, hashStreams(t, proxy+file.DASHPath, "-c copy -map 0"), 2, "ffmpeg would stop at the last picture of a trick-mode set")
 	for _, record := range []*api.Video{file, title} {
 		for _, playbackPath := range []string{record.PlaybackPath, record.DASHPath} {
 			p.fastForward(proxy + playbackPath)

@@ -60,7 +60,7 @@ func AddManifestFields(record *api.Video, m *manifest.Manifest) {
 
 // renderStart returns the pieces of a stream's first document. A package without playlists starts with its MPD in any case.
 func (s *Server) renderStart(request *http.Request, version *versions.Version, uriPrefix string) (contentType string, pieces [][]byte, err error) {
-	m, key := version.Layout.Manifest, mpdKey{version.GetPlacement().Version, s.announcesTrickPlay()}
+	m, key := version.Layout.Manifest, mpdKey{version.GetPlacement().Version, s.announcesTrickPlay(request)}
 	if !isDASHStart(request) && (m.Package == nil || m.Package.Multivariant != "") {
 		if pieces = [][]byte{hls.RenderMultivariant(m, uriPrefix)}; key.hasTrickMode {
 			pieces = append(pieces, trickplay.RenderTags(m, uriPrefix))

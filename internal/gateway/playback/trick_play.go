@@ -2,6 +2,7 @@ package playback
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/trickplay"
@@ -12,7 +13,11 @@ import (
 // trickPlayFormatLevel is that from which every gateway serves the paths that a start announces.
 const trickPlayFormatLevel = 5
 
-func (s *Server) announcesTrickPlay() bool { return s.Catalog.GetFormatLevel() >= trickPlayFormatLevel }
+// announcesTrickPlay makes an exception for ffmpeg, which takes a trick-mode set for an ordinary stream, and with -map 0
+// ends all streams at its last picture. No cache stores a start.
+func (s *Server) announcesTrickPlay(start *http.Request) bool {
+	return s.Catalog.GetFormatLevel() >= trickPlayFormatLevel && !strings.HasPrefix(start.UserAgent(), "Lavf/")
+}
 
 // serveTrickPlay answers with what is derived from s.resource.
 func (s *streamRequest) serveTrickPlay(writer http.ResponseWriter) error {
