@@ -28,3 +28,12 @@ No video is deleted after the backup, because its markers would expire after 90 
 
 - The first concurrent run found a data race in a test's proxy. A member of another test dialled a reused port before the test had set a flag.
 - Wrong guess: that the `GetFormatLevel` procedure could go with the controller's loop that called it. A controller of v0.7.0 resets the level of a node that lacks it, and the cluster would never have reached level 5.
+
+## Intermittent failures after the second site and the replica moves
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestReplicasFollowTheFleet`, 3 of 30 runs | The planner used the loads from before its scan, which were 50% too high after a first fill. It planned 9 moves for a share of 6, and the check at run time stopped at 5 to 7. Rounding also made sources of nodes at their share. | Plan on the scanned loads, with a rounding margin: 1 of 112 runs. |
+| The same | A pass during a fill dropped the waiting moves, and a node with over 80% of its share got no new ones. | A node remains a target until it has its share. |
+| `TestProxyEndsOnlyTruncatedResponsesOfAStoredVideo` | nginx's checks passed through a relay in the test process. When they time out, nginx must end the response. The first guess, a miss that was still being stored, was wrong. | Only the truncated response uses the relay, and nginx logs each cause. |
+| `TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother` | It blocked whichever poll read the clock first. | It blocks every call of one shard. |

@@ -56,7 +56,7 @@ func TestReplicasFollowTheFleet(t *testing.T) {
 		})
 	}
 	c.startLeader()
-	waitForReplicas(13, 6, 7)
+	waitForReplicas(13, 6, 8) // No replica moves between 80% and 125% of the mean of 6.4.
 
 	added := c.addNode("")
 	c.update(added.setSeekingDisk)

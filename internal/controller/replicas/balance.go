@@ -81,7 +81,7 @@ type imbalance struct {
 	isOverloaded            map[video.NodeID]bool
 }
 
-func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind resource) imbalance {
+func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind resource, isFilling map[video.NodeID]bool) imbalance {
 	var totalAmount, totalCapacity float64
 	for _, server := range view.Registered {
 		if t[server.ID][diskTime].current > 0 {
@@ -98,7 +98,7 @@ func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind r
 			found.isOverloaded[server.ID] = true
 		}
 		if share := found.meanLevel * bounds.getLowerBound(); amount < share && acceptsReplica(server, 0) {
-			if found.belowShare = append(found.belowShare, server.ID); imbalanceFactor*amount < share {
+			if found.belowShare = append(found.belowShare, server.ID); imbalanceFactor*amount < share || isFilling[server.ID] {
 				found.underloaded = append(found.underloaded, server.ID)
 			}
 		}

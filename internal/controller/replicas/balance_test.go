@@ -61,7 +61,7 @@ func (l placedLibrary) applyMoves(t *testing.T, age time.Duration) (movedShare f
 	capacities := capacityTable{}.addSample(l.view, hardDisks, -math.Expm1(-float64(age)/float64(capacityTimeConstant)))
 	for passCount := 0; ; passCount++ {
 		require.Less(t, passCount, 10)
-		planner := newMovePlanner(l.view, capacities, l.sumUsage())
+		planner := newMovePlanner(l.view, capacities, l.sumUsage(), nil)
 		l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used replicaUsage) {
 			planner.considerReplica(placement, *stored, used)
 		})
@@ -100,11 +100,43 @@ func TestRoundingDoesNotStopTheMovesOfEqualReplicas(t *testing.T) {
 	for index := range video.NodeID(replicaCount) {
 		used.addUsage(1+index%(nodeCount-1), replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1 + 1e-15}}, 1)
 	}
-	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisks, 0), used)
+	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisks, 0), used, nil)
 	for index := range video.NodeID(replicaCount) {
 		planner.considerReplica(&video.Placement{Record: video.Record{ID: formatVideoID(int(index))}}, video.Copy{Node: 1 + index%(nodeCount-1)}, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1}})
 	}
 	require.Len(t, planner.planMoves(), replicaCount/nodeCount)
+}
+
+func TestRoundingMakesNoSourceOfANodeAtItsShare(t *testing.T) {
+	view, used := newView(3), usageTable{}
+	for node, load := range map[video.NodeID]float64{1: 12, 2: 6 + 1e-12} {
+		used.addUsage(node, replicaUsage{nodeUsage: nodeUsage{diskLoad: load}}, 1)
+	}
+	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisks, 0), used, nil)
+	require.Equal(t, []video.NodeID{3}, planner.listTargets(1, diskTime))
+	require.Empty(t, planner.listTargets(2, diskTime))
+}
+
+func TestInterruptedFillContinuesToTheShare(t *testing.T) {
+	view := newView(2)
+	planMoves := func(counts map[video.NodeID]int, wasFilling map[video.NodeID]bool) (moveCount int, isFilling map[video.NodeID]bool) {
+		used, unit := usageTable{}, replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: 1000, diskLoad: 1}}
+		for node, count := range counts {
+			used.addUsage(node, unit, int64(count))
+		}
+		planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisks, 0), used, wasFilling)
+		for index := range counts[1] {
+			planner.considerReplica(&video.Placement{Record: video.Record{ID: formatVideoID(index)}}, video.Copy{Node: 1}, unit)
+		}
+		return len(planner.planMoves()), planner.findFillingNodes()
+	}
+	moveCount, isFilling := planMoves(map[video.NodeID]int{1: 20}, nil)
+	require.Equal(t, 10, moveCount)
+	moveCount, isFilling = planMoves(map[video.NodeID]int{1: 11, 2: 9}, isFilling)
+	require.Equal(t, 1, moveCount)
+	_, isFilling = planMoves(map[video.NodeID]int{1: 10, 2: 10}, isFilling)
+	moveCount, _ = planMoves(map[video.NodeID]int{1: 11, 2: 9}, isFilling)
+	require.Zero(t, moveCount, "drift after the fill")
 }
 
 func TestNewFlashIsFilled(t *testing.T) {
@@ -146,7 +178,7 @@ func TestEveryServerIsDrawnOnce(t *testing.T) {
 func TestOnlyMovesToANodeWithFewFragmentsAreExpansions(t *testing.T) {
 	l := newPlacedLibrary(oldNodeCount+2, 0)
 	l.view.ByID[oldNodeCount+2].Status.StoredBytes /= 3
-	planner := newMovePlanner(l.view, measureCapacities(l.view), l.sumUsage())
+	planner := newMovePlanner(l.view, measureCapacities(l.view), l.sumUsage(), nil)
 	l.visitReplicas(func(placement *video.Placement, stored *video.Copy, used replicaUsage) {
 		planner.considerReplica(placement, *stored, used)
 	})

@@ -8,6 +8,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+// roundingMargin lets sums of equal loads compare as equal.
+const roundingMargin = 1 + 1e-6
+
 // move replaces a replica by an equal one on the node target.
 type move struct {
 	reference video.Reference
@@ -44,17 +47,36 @@ type movePlanner struct {
 	minDensity float64
 	// receivedBytes sums the moves by their target.
 	receivedBytes map[video.NodeID]int64
+	// wasFilling is the previous planner's findFillingNodes. Those nodes remain underloaded until they have their share.
+	wasFilling map[video.NodeID]bool
 	// attemptCount rotates the targets.
 	attemptCount int
 }
 
 // newMovePlanner takes ownership of used.
-func newMovePlanner(view *health.View, capacities capacityTable, used usageTable) *movePlanner {
-	p := &movePlanner{view: view, capacities: capacities, used: used, receivedBytes: map[video.NodeID]int64{}}
-	for kind := range resourceCount {
-		p.imbalances[kind] = capacities.findImbalance(view, &used, kind)
-	}
+func newMovePlanner(view *health.View, capacities capacityTable, used usageTable, wasFilling map[video.NodeID]bool) *movePlanner {
+	p := &movePlanner{view: view, capacities: capacities, receivedBytes: map[video.NodeID]int64{}, wasFilling: wasFilling}
+	p.setUsage(used)
 	return p
+}
+
+// setUsage takes ownership of used, and keeps the candidates.
+func (p *movePlanner) setUsage(used usageTable) {
+	p.used = used
+	for kind := range resourceCount {
+		p.imbalances[kind] = p.capacities.findImbalance(p.view, &p.used, kind, p.wasFilling)
+	}
+}
+
+// findFillingNodes returns the underloaded nodes for which planMoves has found a move.
+func (p *movePlanner) findFillingNodes() map[video.NodeID]bool {
+	isFilling := map[video.NodeID]bool{}
+	for _, found := range p.imbalances {
+		for _, node := range found.underloaded {
+			isFilling[node] = p.receivedBytes[node] > 0
+		}
+	}
+	return isFilling
 }
 
 func (p *movePlanner) countUnbalancedNodes() (count int) {
@@ -67,7 +89,7 @@ func (p *movePlanner) countUnbalancedNodes() (count int) {
 // listTargets returns the nodes that may relieve source. One of the two must have been out of balance.
 func (p *movePlanner) listTargets(source video.NodeID, kind resource) []video.NodeID {
 	switch found := &p.imbalances[kind]; {
-	case p.used.nodes[source].getAmount(kind) <= found.meanLevel*p.capacities[source][kind].getUpperBound() || !p.view.Get(source).IsUp():
+	case p.used.nodes[source].getAmount(kind) <= roundingMargin*found.meanLevel*p.capacities[source][kind].getUpperBound() || !p.view.Get(source).IsUp():
 		return nil
 	case found.isOverloaded[source]:
 		return found.belowShare
@@ -144,7 +166,6 @@ func (p *movePlanner) planMoves() (moves []move) {
 func (p *movePlanner) chooseTarget(next moveCandidate) (best video.NodeID) {
 	kind, source := next.moved.resource, next.stored.Node
 	targets, found := p.listTargets(source, kind), &p.imbalances[kind]
-	const roundingMargin = 1 + 1e-6
 	bestLevel := roundingMargin * found.meanLevel
 	if found.isOverloaded[source] {
 		bestLevel *= imbalanceFactor

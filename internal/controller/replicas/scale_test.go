@@ -143,7 +143,7 @@ func measureStep(b *testing.B, name string, run func()) {
 }
 
 func (c *syntheticCatalog) comparePass(t testing.TB, ranked *ranking) *comparison {
-	compared, err := c.compareCatalog(t.Context(), taskFinder{ranking: ranked, view: c.view, canCreate: true}, newMovePlanner(c.view, nil, usageTable{}))
+	compared, err := c.compareCatalog(t.Context(), taskFinder{ranking: ranked, view: c.view, canCreate: true}, newMovePlanner(c.view, nil, usageTable{}, nil))
 	require.NoError(t, err)
 	c.caches.setLists(compared.cacheLists, ranked.cacheThreshold/cacheSlack)
 	return compared

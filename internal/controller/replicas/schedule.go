@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -37,6 +38,7 @@ type passResult struct {
 	conditions           passConditions
 	unbalancedNodeCount  int
 	taskCount, moveCount int
+	isFilling            map[video.NodeID]bool
 	finishedAt           time.Time
 	// isPartial means that the pass has ranked a sample, and is still scanning the catalog.
 	isPartial bool
@@ -66,7 +68,7 @@ func (o *Optimizer) isNextPassDue(last *passResult, conditions passConditions, i
 }
 
 func (o *Optimizer) startMovePlanner() *movePlanner {
-	return newMovePlanner(o.getView(), o.fleet.Load().capacities, o.accounts.copyUsage())
+	return newMovePlanner(o.getView(), o.fleet.Load().capacities, o.accounts.copyUsage(), o.lastPass.Load().isFilling)
 }
 
 func (o *Optimizer) newTaskFinder(ranked *ranking, conditions passConditions) taskFinder {
@@ -136,13 +138,14 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 		o.grantedLoadCount = conditions.loadCount
 		o.allowance.grantCost(o.fleet.Load().convertToAllowance(compared.used.total))
 	}
+	planner.setUsage(o.accounts.copyUsage()) // The scan has corrected the loads, against which each move is checked when it runs.
 	moves := planner.planMoves()
 	if !isSettled(compared.foundCount, ranked) && float64(compared.used.total.bytes) < filledFraction*float64(ranked.budgetBytes) {
 		moves = slices.DeleteFunc(moves, func(next move) bool { return !next.isExpansion }) // The missing replicas will level the load.
 	}
 	o.lastPass.Store(&passResult{
 		ranking: ranked, conditions: conditions, unbalancedNodeCount: planner.countUnbalancedNodes(),
-		taskCount: compared.foundCount, moveCount: len(moves), finishedAt: time.Now(),
+		taskCount: compared.foundCount, moveCount: len(moves), isFilling: planner.findFillingNodes(), finishedAt: time.Now(),
 	})
 	if compared.hasQueuedTasks {
 		compared.tasks = append(compared.tasks, o.queue.takePassTasks()...)
