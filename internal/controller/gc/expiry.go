@@ -69,9 +69,10 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 			trash.VersionCount, trash.StoredBytes = trash.VersionCount+1, trash.StoredBytes+video.TotalFragments*record.FragmentBytes
 		}
 		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
+			quorumErr := checkQuorum() // A goroutine that waits for its mutex would stop the simulated time of test/model.
 			updates.Go(func() error {
-				if err := checkQuorum(); err != nil || hasFailedMarkers.Load() {
-					return err
+				if quorumErr != nil || hasFailedMarkers.Load() {
+					return quorumErr
 				} else if err := c.config.Catalog.ConfirmExpiry(ctx, shardIndex, &expired); err != nil {
 					return err
 				}
