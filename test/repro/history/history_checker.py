@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Checks a history of history_load.py. Usage: history_checker.py HISTORY.json [--self-test]. Versions are identified by the SHA-256 of their content."""
-import collections, copy, json, math, random, sys
+import collections, copy, json, math, sys
+from lifecycle_checker import TAKEDOWN_SECONDS, LifecycleChecker
 
-TAKEDOWN_SECONDS, AUTHORIZATION_SECONDS, SCHEDULING_MARGIN = 10, 1.25, 0.5
+AUTHORIZATION_SECONDS, SCHEDULING_MARGIN = 1.25, 0.5
 RECOVERY_SECONDS = 1.5  # A request that starts within this time after a fault's end counts as affected by the fault.
 WRITE_KINDS = ("put", "delete", "rollback")
 
@@ -38,10 +39,12 @@ def apply_operation(state, operation):
             return None
         if kind == "delete":
             return (None, frozenset(), was_deleted or current is not None)
-        if not is_unknown(operation) and operation["replaced"] != (None if current == digest else current):
+        if not is_unknown(operation) and "is_object" not in operation and operation["replaced"] != (None if current == digest else current):
             return None
         return (digest, lineage | {digest}, was_deleted)
     if kind == "purge":
+        if "in the trash" in operation.get("detail", ""):
+            return state if was_deleted and digest not in lineage else None
         return state if (status == 409) == (current == digest) else None
     if kind == "start":
         is_valid = operation["path_digest"] in lineage
@@ -88,7 +91,7 @@ class Checker:
     def __init__(self, history):
         self.operations, self.faults, self.events, self.member_count = history["operations"], history["faults"], history["purge_events"], history["member_count"]
         self.violations, self.by_id = [], collections.defaultdict(list)
-        self.digests = history["digests"]
+        self.digests, self.changes = history["digests"], history["changes"]
         for operation in self.operations:
             if operation["kind"] in ("source", "start", "file") and "version" in operation:
                 operation["digest"] = self.digests.get(operation["version"])
@@ -197,17 +200,38 @@ class Checker:
             final = max(listings, key=lambda operation: operation["start"])
             for put in operations:
                 if put["kind"] == "put" and put["status"] == 201 and put["digest"] not in final.get("retained", []) + [final.get("digest")] and put["end"] < final["start"]:
-                    if not has_event(("video_deleted", "version_purged"), put["version"], put["start"]):
+                    # The event of a delete names the current version, and its path_prefix covers all.
+                    if not has_event(("version_purged",), put["version"], put["start"]) and not has_event(("video_deleted",), None, put["start"] + TAKEDOWN_SECONDS - 0.1):
                         self.add_violation("K51 removed version without an event", put)
         for operation in operations:
             if operation.get("hidden_count") and not has_event(("public_files_changed", "video_deleted", "version_purged"), None, operation["start"] + TAKEDOWN_SECONDS - 0.1):
                 self.add_violation("K51 hiding without an event", operation)
 
+    def check_lifecycle(self, video_id, operations):
+        pages = [page for page in self.by_id[""] if page.get("has_more") is False]
+        self.violations += LifecycleChecker(operations, [change for change in self.changes if change["id"] == video_id]).run_checks(pages)
+
+    def check_object(self, key, operations):
+        """An S3 key is a linearizable register until the deletion of its prefix's entry, after which the video stays deleted."""
+        entry_key = "/".join(key.split("/")[:2]) + "/r0/index.m3u8"
+        takedown = next((operation for operation in self.by_id.get(entry_key, []) if "is_takedown" in operation), {"start": math.inf, "status": 0})
+        selected = []
+        for operation in operations:
+            kind, status, precedes_takedown = operation["kind"].removeprefix("s3_"), operation["status"], operation["end"] < takedown["start"]
+            if kind == "video" and status == 200 and takedown["status"] == 204:
+                self.add_violation("S3 video survives the deletion of its entry", operation)
+            elif kind not in ("get", "video") and 400 <= status < 500 and precedes_takedown:
+                self.add_violation("S3 request refused", operation)
+            elif kind in ("put", "delete") and may_apply(operation) or kind == "get" and status in (200, 404) and precedes_takedown:
+                selected.append({**operation, "kind": kind, "is_object": True, "deleted": True})
+        if selected and (operation := find_nonlinearizable(selected)):
+            self.add_violation("S3 object not linearizable", operation)
+
     def check_availability(self):
         """C5, C8, C9, C33, K6, K46."""
         for operation in self.operations:
             status, start, end = operation["status"], operation["start"], operation["end"]
-            if "error" in operation or status in (400, 401, 500) or status == 409 and operation["kind"] != "purge":
+            if "error" in operation or status in (401, 410, 500) or status == 400 and operation["kind"] != "s3_commit" or status == 409 and operation["kind"] not in ("purge", "undelete"):
                 self.add_violation("wrong response", operation)
             if self.has_fault(operation["gateway"], start - RECOVERY_SECONDS, end):
                 continue
@@ -221,16 +245,24 @@ class Checker:
                 self.add_violation("node did not recover", fault)
 
     def run_checks(self):
-        for video_id, operations in self.by_id.items():
-            self.check_linearizability(operations)
-            self.check_versions(operations)
-            self.check_tracks(operations)
-            self.check_purge_events(video_id, operations)
+        for video_id, operations in list(self.by_id.items()):
+            if video_id.startswith("lifecycle-"):
+                self.check_lifecycle(video_id, operations)
+            elif "/" in video_id:
+                self.check_object(video_id, operations)
+            else:
+                self.check_linearizability(operations)
+                self.check_versions(operations)
+                self.check_tracks(operations)
+                self.check_purge_events(video_id, operations)
         self.check_availability()
         return self.violations
 
     def print_report(self, example_count=3):
         print(len(self.operations), "requests;", len(self.faults), "faults;", len(self.events), "purge events;", "statuses:", dict(collections.Counter(operation["status"] for operation in self.operations)))
+        starts = [start for start in self.operations if start["kind"] == "start" and start["status"] == 200]
+        print(len(self.changes), "changes;", sum(operation["kind"].startswith("s3_") for operation in self.operations), "S3 operations;",
+              sum(not self.has_majority(start["start"], start["start"]) for start in starts), "of", len(starts), "successful starts without a majority")
         for category, count in collections.Counter(violation[0] for violation in self.violations).items():
             print(f"== {category}: {count}")
             matches = [violation for violation in self.violations if violation[0] == category]
@@ -262,6 +294,14 @@ def run_self_test(history):
         "K9 version lost": lambda altered: [operation.update(retained=[]) for operation in altered["operations"] if "retained" in operation],
         "K38 added track lost": lambda altered: alter_first(altered, lambda operation: len(operation.get("names", [])) > 4, names=[]),
         "K51 removed version without an event": lambda altered: altered["purge_events"].clear(),
+        "answer contradicts the change log": lambda altered: alter_first(altered, lambda operation: operation.get("state") == "withdrawn", state="available"),
+        "segment served 10 s after a takedown": lambda altered: [operation.update(status=200) for operation in altered["operations"] if operation["kind"] == "segment"],
+        "playable segment refused": lambda altered: [operation.update(status=403) for operation in altered["operations"] if operation["kind"] == "segment"],
+        "write logged twice": lambda altered: altered["changes"].extend(altered["changes"][:]),
+        "acknowledged write logged late": lambda altered: [change.update(seen_at=change["seen_at"] + 5) for change in altered["changes"]],
+        "erasure has kept a video": lambda altered: [operation.update(kind="erase") for operation in altered["operations"] if operation.get("versions")],
+        "S3 object not linearizable": lambda altered: [operation.update(status=404, digest=None) for operation in altered["operations"] if operation.get("source") == "s3_list"],
+        "S3 video survives the deletion of its entry": lambda altered: [operation.update(status=200) for operation in altered["operations"] if operation["kind"] == "s3_video"],
         "unavailable get": lambda altered: [operation.update(status=503) for operation in altered["operations"] if operation["kind"] == "get"],
     }
     count_violations = lambda altered, category: sum(violation[0] == category for violation in Checker(altered).run_checks())
