@@ -1,7 +1,9 @@
 package operations_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +16,7 @@ func TestConcurrentImports(t *testing.T) {
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	for name, test := range map[string]func(*importFixture){
 		"receipt": testTakedownInConcurrentImport, "origin": testTakedownInImportWithAnotherWorkDirectory, "paused": testImportDuringPauseOfEncoder,
+		"workers": testWorkersShareAPlan,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(f.startBucket(t, name+"-", nil)) })
 	}
@@ -70,5 +73,39 @@ func testImportDuringPauseOfEncoder(bucket *importFixture) {
 	bucket.runCommand(bucket.t, nil, "import", "s3://media/library", "--endpoint="+bucket.endpoint, "--work-dir="+bucket.workDirectory, "--prefix="+bucket.idPrefix)
 	if len(bucket.listIDs()) > 0 {
 		bucket.t.Skip("known issue import_stores_rendition_of_paused_encoder: a finished rendition with an ordinary name cannot be told from a title")
+	}
+}
+
+// Every title is in the shards of two workers, as when their number changes while the earlier ones still run.
+func testWorkersShareAPlan(bucket *importFixture) {
+	const titleCount = 12
+	for index := range titleCount {
+		bucket.putObject(fmt.Sprintf("library/film%c.mp4", 'a'+index), generateClip(byte(index)))
+	}
+	plan := []byte(bucket.derivePlan())
+	var results []chan commandResult
+	for _, shardCount := range []int{2, 3} {
+		for shardIndex := range shardCount {
+			done := make(chan commandResult, 1)
+			arguments := []string{
+				"import", "apply", "-", "--endpoint=" + bucket.endpoint, "--work-dir=" + bucket.t.TempDir(), fmt.Sprint("--shard-count=", shardCount), fmt.Sprint("--shard-index=", shardIndex),
+			}
+			go func() { done <- bucket.runCommand(bucket.t, plan, arguments...) }()
+			results = append(results, done)
+		}
+	}
+	lineCount := 0
+	for _, done := range results {
+		result := <-done
+		require.Contains(bucket.t, result.stderr, " 0 failed")
+		lineCount += strings.Count(result.stdout, "\n")
+	}
+	require.Equal(bucket.t, 2*titleCount, lineCount)
+	ids := bucket.listIDs()
+	require.Len(bucket.t, ids, titleCount)
+	for _, id := range ids {
+		list, err := bucket.client.ListVersions(bucket.t.Context(), bucket.idPrefix+id)
+		require.NoError(bucket.t, err)
+		require.Len(bucket.t, list.Versions, 1, id)
 	}
 }

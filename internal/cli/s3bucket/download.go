@@ -73,7 +73,7 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 			addProgress(-byteCount)
 		}
 	}()
-	digest := md5.New() //nolint:gosec // See the import.
+	digest, hasMD5 := md5.New(), isMD5(file.EntityTag, header) //nolint:gosec // See the import.
 	expected := findUntypedChecksum(file.EntityTag, header)
 	checksum := expected.Type.Hasher() // nil without a checksum
 	if composite := findCompositeChecksum(file.EntityTag, header); isWhole && composite.IsSet() {
@@ -86,7 +86,9 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 	}
 	decodeErr, err := copyDecoded(destination, io.TeeReader(body, writerFunc(func(data []byte) {
 		timer.Reset(idleTimeout)
-		digest.Write(data)
+		if hasMD5 { // It costs more than any other step of an import.
+			digest.Write(data)
+		}
 		if checksum != nil {
 			checksum.Write(data)
 		}
@@ -100,7 +102,7 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 		return err
 	case byteCount != file.Size:
 		return fmt.Errorf("%w: it has %d bytes, expected %d", errCorrupt, byteCount, file.Size)
-	case isMD5(file.EntityTag, header) && !strings.EqualFold(actual, file.EntityTag):
+	case hasMD5 && !strings.EqualFold(actual, file.EntityTag):
 		return fmt.Errorf("%w: it has the MD5 digest %s, expected %s", errCorrupt, actual, file.EntityTag)
 	case checksum != nil && !bytes.Equal(checksum.Sum(nil), expected.Raw()):
 		return fmt.Errorf("%w: it has the %s checksum %x, expected %x", errCorrupt, expected.Type, checksum.Sum(nil), expected.Raw())
