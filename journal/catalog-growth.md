@@ -32,9 +32,37 @@ Only the last was built.
 - etcd's limit of one learner makes a refusal depend on the other replicas. A replica whose configuration is ahead of its log would then accept an entry that the others refused. The limit is off.
 - Clients first read the layout only every 10 s. A gateway that had just reported a complete change from 1 to 3 members lost the catalog when the first member was killed.
 - The first assignment moved shards between old members when one was added. Moving only from the busiest to the idlest member moves just the new one's share.
+- A model-run check found three failures with one cause: a member that knew only the initial configuration trusted it. `catalog init` created an empty replica of a shard that had moved away, an emptied member waited for removed ones,
+  and old disks of a former majority elected a second leader. Ranking a configuration with a leader first made the wrong one win for good.
+  Now `catalog init` refuses such a directory, members announce the plan to those that lack it, and only the incarnation and the steps rank. A start without a leader waits 1 s for announcements, and for each member that `identity.json` lists and the disks do not know.
+
+## Measurements
+
+One run of `BenchmarkCatalog -records 1000000 -phases load,steady,grow,spread -clients 4`, on 16 shared cores at a load average of 240. The latencies are those of that machine.
+
+| Phase | Duration | Lookups | Uploads | Failed | Lookup p99 |
+| --- | --- | --- | --- | --- | --- |
+| No change | 15 s | 44,635 | 1,452 | 0 | 407 ms |
+| 3 to 5 members | 25 s | 75,157 | 2,525 | 0 | 148 ms |
+| 5 to 3 replicas | 1.4 s | 3,784 | 123 | 0 | 90 ms |
+
+## More shards
+
+The shard count still needs a restore. A split would have to move a video's keys between two Raft groups while its conditions, change-log numbers, removal log and the revisions in its markers all refer to one shard.
+The alternative is to begin with more shards. One of 3 idle members, in one run of 12 s each:
+
+| Shards | Cores | Memory | Descriptors | Records at the quota |
+| --- | --- | --- | --- | --- |
+| 1 | 0.06 | 22 MB | 40 | 26 million |
+| 16 | 0.43 | 117 MB | 400 | 416 million |
+| 48 | 0.64 | 323 MB | 1,177 | 1,250 million |
+
+Every gateway also polls every shard. That is too much for a small cluster's default, which stays at one shard for each 2.5 million expected videos. A catalog can thus exceed its estimate ten times,
+with members added for the memory, but a replica's restart then takes ten times as long.
 
 ## What remains
 
 - A process that starts needs one running member in its `identity.json`.
 - A backup that reads from a replica fails when that is removed, as when its member stops.
 - A restore begins with the members of `identity.json`, each holding every shard. The empty catalog can be spread before it.
+- If every disk of a former configuration is old, `identity.json` lists no later member, and no later member polls one of them, they restart the old history. Nothing that they can reach shows the change.

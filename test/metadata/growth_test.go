@@ -152,6 +152,53 @@ func TestDisksFromBeforeAChangeOfMembersLoseNoCommit(t *testing.T) {
 	g.requireShardCounts(1, 1, 1, 1, 1)
 }
 
+// Member 2 is the only one that identity.json lists and that remains. Its empty disk knows no other.
+func TestMemberWithEmptyDiskFindsTheUnlistedMembers(t *testing.T) {
+	t.Parallel()
+	for name, restarted := range map[string][]int{"alone": {2}, "beside the old disks of a former majority": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startMemberGroup(t, 3, 1)
+			g.commitVideos()
+			g.kill(g.listAll()...)
+			rollBackFirst, rollBackSecond := g.saveDisk(0), g.saveDisk(1)
+			g.startAndWait(g.listAll()...)
+			g.requireCatalogCommand("members", g.startJoiners(2), "--remove=metadata-0,metadata-1")
+			records := g.commitVideos()
+			g.kill(0, 1, 2)
+			rollBackFirst()
+			rollBackSecond()
+			g.emptyDisk(2)
+			g.start(restarted...)
+			g.client = g.openCatalog()
+			g.waitUntilServing(restarted...)
+			g.requireVideos(records)
+			g.requireShardCounts(0, 0, 1, 1, 1)
+		})
+	}
+}
+
+func TestOldDisksWaitForTheMembersThatTheIdentityLists(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 1)
+	g.commitVideos()
+	g.kill(g.listAll()...)
+	rollBacks := []func(){g.saveDisk(0), g.saveDisk(1), g.saveDisk(2)}
+	g.startAndWait(g.listAll()...)
+	g.requireCatalogCommand("members", g.startJoiners(2), "--remove=metadata-0,metadata-1")
+	records := g.commitVideos()
+	g.kill(g.listAll()...)
+	g.identity.Members, g.joiners = g.listMembers(), nil
+	g.saveIdentity()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	g.start(0, 1, 2)
+	g.requireUnavailable()
+	g.startAndWait(3, 4)
+	g.requireVideos(records)
+}
+
 func TestPausedMemberIsReplacedAndLearnsOfIt(t *testing.T) {
 	t.Parallel()
 	g := startMemberGroup(t, 3, 1)
@@ -178,6 +225,9 @@ func TestShardsSpreadOverMoreMembers(t *testing.T) {
 	require.Zero(t, result.unavailableCount)
 
 	g.kill(g.listAll()...)
+	output, err := g.runCatalogCommand("init", "--name", "metadata-0", "--data-dir", g.getDataDirectory(0))
+	require.Error(t, err, "it would create an empty replica of the shard that has moved")
+	require.Contains(t, output, "whose members have been changed")
 	g.startAndWait(g.listAll()...)
 	g.client = g.openCatalog()
 	g.requireVideos(result.acknowledged)

@@ -73,7 +73,6 @@ func (s *Survey) GetStatus(name string) MemberStatus {
 }
 
 // FindConfiguration returns the shard's newest, or nil if all disks are empty or the members are of a release that reports none.
-// One that serves ranks first, because it belongs to the history that continues.
 func (s *Survey) FindConfiguration(shardIndex int) (newest *control.ShardConfiguration) {
 	var newestRank []uint64
 	for _, status := range s.Statuses {
@@ -81,7 +80,7 @@ func (s *Survey) FindConfiguration(shardIndex int) (newest *control.ShardConfigu
 			continue
 		}
 		shard := status.Shards[shardIndex]
-		rank := []uint64{rankBool(shard.HasLeader), shard.Incarnation, rankBool(shard.HasCommits), uint64(shard.Configuration.CountSteps())}
+		rank := []uint64{shard.Incarnation, rankBool(shard.HasCommits), uint64(shard.Configuration.CountSteps())}
 		if slices.Compare(rank, newestRank) > 0 {
 			newest, newestRank = shard.Configuration, rank
 		}

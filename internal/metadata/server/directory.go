@@ -46,7 +46,8 @@ func newOwner(identity *credentials.Credentials, name string, formatVersion int)
 }
 
 // Initialize prepares the data directory of one member, and keeps existing replicas. In a running cluster it is
-// harmless: the new replicas are treated like an old disk. isNew means that the member has used its creation permit,
+// harmless: the new replicas are treated like an old disk.
+// It refuses a directory that has seen a change of members. isNew means that the member has used its creation permit,
 // now or before, and so keeps no empty catalog closed. isRestore discards the permit.
 func Initialize(identity *credentials.Credentials, name, dataDirectory string, isRestore bool) (isNew bool, err error) {
 	if err := checkMemberName(identity, name); err != nil {
@@ -57,6 +58,9 @@ func Initialize(identity *credentials.Credentials, name, dataDirectory string, i
 		return false, err
 	}
 	defer lock.Close()
+	if fileutil.Exist(filepath.Join(dataDirectory, contactsFile)) { // A shard that it lacks is on other members.
+		return false, fmt.Errorf("data directory %s belongs to a catalog whose members have been changed, expected an empty one: start the member without `catalog init`", dataDirectory)
+	}
 	missing := findMissingReplicas(identity, name, dataDirectory)
 	if len(missing) > 0 || isRestore {
 		err = markReplacement(identity, dataDirectory)

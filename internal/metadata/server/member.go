@@ -62,11 +62,11 @@ type member struct {
 	replicas []*replica
 	peers    *peerProcesses
 	// survey is at most a few seconds old, and nil before the first.
-	survey atomic.Pointer[kv.Survey]
-	layout atomic.Pointer[control.CatalogLayout] // of survey
-	// plan is the last that was read, or nil. plannedMembers are its members, or those of contactsFile.
-	plan           atomic.Pointer[membership.Plan]
-	plannedMembers atomic.Pointer[[]credentials.Member]
+	survey    atomic.Pointer[kv.Survey]
+	layout    atomic.Pointer[control.CatalogLayout] // of survey
+	plan      atomic.Pointer[membership.Plan]       // the last that was read, or nil
+	contacts  contactList
+	startedAt time.Time // of the control port
 	// copySlots limits the shards that this member copies at one time.
 	copySlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
@@ -121,10 +121,12 @@ func Run(ctx context.Context, config Config) error {
 	store.ServeUsedShard(process.Mux)
 	process.Listener = fdlimit.LimitListener(process.Listener, maxControlDescriptorShare, process.Logger)
 	control.GetShardChecksum.Handle(process.Mux, self.getShardChecksum)
+	control.AnnounceMembers.Handle(process.Mux, self.contacts.receiveAnnouncement)
 	control.GetCatalogLayout.Handle(process.Mux, self.getLayout)
 	control.ForceRecovery.Handle(process.Mux, self.forceRecovery)
 	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
 
+	self.startedAt = time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return process.Serve(ctx) })
 	go self.diskProbe.run(ctx, lock.File)
@@ -174,7 +176,8 @@ func (m *member) openReplicas() error {
 
 func (m *member) getStatus() *control.MemberStatus {
 	status := &control.MemberStatus{Name: m.config.Name, ProcessID: m.peers.processID, MemberAddresses: listMemberAddresses(m.node.Credentials.Members), IsDiskHung: m.diskProbe.isHung()}
-	status.IsReplacement, status.Contacts = m.isReplacement, m.listContacts()
+	status.IsReplacement, status.HasJustStarted = m.isReplacement, time.Since(m.startedAt) < announcementDelay
+	status.Contacts = m.contacts.listContacts(m.node.Credentials.Identity)
 	for _, replica := range m.replicas {
 		status.Shards = append(status.Shards, replica.getStatus())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ func (m *member) followPlan(ctx context.Context, store *kv.Store) {
 			continue
 		}
 		m.plan.Store(plan)
-		if err := m.saveContacts(plan.Members); err != nil {
+		if err := m.saveContacts(plan); err != nil {
 			m.node.Logger.Error("save "+contactsFile, "error", err)
 			continue
 		}
@@ -139,4 +140,5 @@ func (r *replica) removeFiles() {
 	r.status.Incarnation, r.status.Damage, r.isDamaged = 0, "", false
 	r.mutex.Unlock()
 	r.loadPosition()
+	debug.FreeOSMemory()
 }

@@ -163,8 +163,12 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 	failures := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: 5 * time.Second}
 	for {
 		isForced := time.Now().UnixNano() < r.member.forcedUntil.Load()
-		configuration, reports := r.collectReports(r.member.surveyMembers(ctx))
+		survey := r.member.surveyMembers(ctx)
+		configuration, reports := r.collectReports(survey)
 		decision := decideReplicaStart(r.member.config.Name, configuration, reports, isForced)
+		if missing := r.findMissingContact(configuration, survey); missing != "" && decision.action == actionUseDisk && !isForced {
+			decision = startDecision{detail: "no leader; waiting for " + missing}
+		}
 		r.mutex.Lock()
 		r.status.IsNonVoter = !configuration.HasVoter(r.member.config.Name)
 		r.mutex.Unlock()
@@ -209,6 +213,7 @@ func (r *replica) collectReports(survey *kv.Survey) (configuration *control.Shar
 		} else if next.isReachable {
 			next.ShardStatus = status.Shards[r.shardIndex]
 		}
+		next.HasLeader = next.HasLeader && !next.isOutdated(configuration) // It may follow a leader of another history.
 		reports = append(reports, next)
 	}
 	return configuration, reports

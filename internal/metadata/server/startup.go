@@ -18,6 +18,10 @@ type report struct {
 	control.ShardStatus
 }
 
+func (r report) isOutdated(newest *control.ShardConfiguration) bool {
+	return r.Configuration != nil && r.Configuration.CountSteps() < newest.CountSteps()
+}
+
 type startAction int
 
 const (
@@ -62,9 +66,7 @@ func decideReplicaStart(name string, configuration *control.ShardConfiguration, 
 	}
 	decision := decideStart(self, voters, isForced)
 	// A candidate with an older configuration might need fewer votes than all started members have.
-	outdated := slices.IndexFunc(voters, func(member report) bool {
-		return member.Started && member.Configuration != nil && member.Configuration.CountSteps() < configuration.CountSteps()
-	})
+	outdated := slices.IndexFunc(voters, func(member report) bool { return member.Started && member.isOutdated(configuration) })
 	if decision.action != actionWait && outdated >= 0 {
 		return startDecision{detail: fmt.Sprintf("no leader; waiting for %s to load the newest configuration", voters[outdated].Name)}
 	}

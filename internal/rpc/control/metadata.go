@@ -30,6 +30,8 @@ type MemberStatus struct {
 	IsReplacement bool `json:"replacement,omitempty"`
 	// Contacts are the members that this one knows without its replicas. A release with fixed members reports none.
 	Contacts []credentials.Member `json:"contacts,omitempty"`
+	// HasJustStarted means that Contacts may still lack the members of an AnnounceMembers.
+	HasJustStarted bool `json:"has_just_started,omitempty"`
 }
 
 // IsServing reports whether every voter of the member follows a leader or is one.

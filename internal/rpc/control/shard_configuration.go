@@ -9,6 +9,12 @@ import (
 // GetCatalogLayout tells a client which members hold each shard.
 const GetCatalogLayout Procedure[Empty, CatalogLayout] = "/vodstore.v1.Metadata/GetLayout"
 
+// AnnounceMembers gives a metadata member further contacts.
+const AnnounceMembers Procedure[MemberAnnouncement, Empty] = "/vodstore.v1.Metadata/AnnounceMembers"
+
+// MemberAnnouncement has the members of the caller's plan.
+type MemberAnnouncement struct{ Members []credentials.Member }
+
 // CatalogLayout is a hint: a member that has lost a shard refuses its calls.
 type CatalogLayout struct {
 	Members []credentials.Member // those with a replica
