@@ -200,11 +200,13 @@ func (s *site) uploadPackage(id string) *api.Video {
 	return s.upload(id, buildPackage(), client.UploadOptions{PublicPatterns: []string{"*.jpg"}})
 }
 
+const packagePlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+
 func buildPackage() []byte {
 	var archive bytes.Buffer
 	writer := tar.NewWriter(&archive)
 	for name, content := range map[string]string{
-		"index.m3u8": "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n", "0.ts": rand.Text(), "a.jpg": rand.Text(), "b.jpg": rand.Text(),
+		"index.m3u8": packagePlaylist, "0.ts": rand.Text(), "a.jpg": rand.Text(), "b.jpg": rand.Text(),
 	} {
 		_ = writer.WriteHeader(&tar.Header{Name: name, Size: int64(len(content))}) // A buffer accepts every write.
 		_, _ = writer.Write([]byte(content))
