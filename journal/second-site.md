@@ -58,3 +58,42 @@ The real mirror runs between two catalogs in virtual time, with lost, repeated a
 
 A tester found that a delete or purge on the former primary was lost if an upload had followed it and the new primary had changed a setting. Real clusters found one more: a mirrored delete did not store its order, so the video counted as erased.
 Of 20 schedules, 5 fail without the order of snapshots, 16 without the fence, and 19 if `--wait-mirrored` ignores pending videos.
+
+## Restrictions after the selection of a version
+
+One schedule failed intermittently: a failback had undone a purge. It did not repeat in 55 runs, because clients and faults drew from one random source in the order of the goroutines.
+Sequential histories of one video are deterministic and 25 times cheaper. With a stricter checker, 35 of 2,000 failed, and the unchanged schedules failed for 8 of 400 seeds.
+
+`Merge` applied the former primary's restrictions in only some of its cases. It now selects a version, and then applies them to whichever that is.
+
+| History | Wrong result |
+| --- | --- |
+| The former primary purged a version, to which the new one rolled back. A purge has no commit order, so it counted as no write. | The version played. |
+| It withdrew a version that the new one replaced and purged. | The replacement played. |
+| It hid a file or purged a version of a video that the new one deleted. | An undelete published them. |
+| It was fenced, and promoted again before its merge. | Its unmirrored writes counted as mirrored, so the failback undid them. |
+
+An expiry is recorded like a purge, and a primary that was down for a week expires versions as it starts. Replacing and destroying such a version would lose the target of a rollback.
+Telling the two apart needs a new stored format, so the merge withdraws the video, keeps its bytes and reports a conflict.
+
+Two cases remain. A takedown that changes nothing on the former primary leaves no trace there. And the availability of a record in the trash is not merged, because its generation must stay below the order of its delete.
+
+## Found on real processes
+
+- One paused gateway delayed takedowns by the client's idle timeout: 30 s for the source's, and over 100 s for the target's. A shorter timeout would cancel slow requests for ever under load, so the calls probe `/healthz` instead. With one gateway of each site paused, a takedown took 4.3 s.
+- An S3 delete on the promoted site found no object and succeeded, while the video played. It is now refused.
+
+139 kills during the drains of five disks lost nothing, even after those disks and the catalog were destroyed.
+
+## The first copy of small videos
+
+The target of 500 a second is missed where both clusters share one machine, because each copy is an ordinary upload. Videos of 16 KiB, 16 storage nodes on each site, 16 busy cores, two runs:
+
+| | Rate | CPU for each video |
+| --- | --- | --- |
+| Uploads to the primary | 197 and 199/s | 35 and 32 ms |
+| First copy, in 88 and 90 MiB | 131 and 223/s | 41 and 30 ms on the standby, 9 and 5 ms on the primary |
+
+Of the standby's 30 ms, storage nodes take 16, which is mostly the creation and the syncs of 12 files; the gateway takes 8 and the catalog 5. The profiles are flat.
+500 a second therefore needs about 17 idle cores. In virtual time, where CPU is free, one process copied 669 a second with 80 ms to each site.
+Omitting the guard of a video's first snapshot would save one transaction, an estimated 4%. It was not built.

@@ -43,6 +43,8 @@ type session struct {
 	pools            transferPools
 	maxPendingCount  int
 	tasks            *errgroup.Group
+	// Only mergeDeletedVideos uses deletesCursor.
+	deletesCursor string
 
 	mutex sync.Mutex
 	// progress lacks the fields that copyProgress derives.
@@ -51,6 +53,8 @@ type session struct {
 	ticket []byte
 	// comparisonCount increases whenever the positions of a comparison and of the backlog are reset.
 	comparisonCount int
+	// isRequestedComparison means that the log has every takedown that the comparison could find, so the lease is renewed meanwhile.
+	isRequestedComparison bool
 	// omissionCount counts the transfers that followLog has left to the backlog.
 	omissionCount  int
 	transfers      map[string]*transfer
@@ -86,7 +90,8 @@ func newSession(mirror *Mirror, source, target *api.Site) *session {
 				s.unapplied[id] = &failure{}
 			}
 			if s.progress = stored; mirror.Compares && !s.isMerge {
-				s.progress.Cursor = ""
+				s.isRequestedComparison = stored.Cursor != "" && stored.Phase != api.PhaseTakedowns
+				s.progress.BacklogCursor, s.progress.Phase, s.progress.ComparedID, s.progress.ComparedAt = "", api.PhaseTakedowns, "", source.Time
 			}
 		}
 	}
@@ -151,7 +156,7 @@ func (s *session) startComparison(ctx context.Context, sourceTime time.Time) err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.comparisonCount++
+	s.comparisonCount, s.isRequestedComparison = s.comparisonCount+1, false
 	s.progress.Cursor, s.progress.BacklogCursor, s.progress.Phase, s.progress.ComparedID, s.progress.ComparedAt = page.Cursor, "", api.PhaseTakedowns, "", sourceTime
 	return nil
 }
@@ -189,7 +194,7 @@ func (s *session) followLog(ctx context.Context) (hasMore bool, _ error) {
 	if !wasCompared {
 		s.goal = source.Time
 	}
-	if page.HasMore || s.progress.Phase == api.PhaseTakedowns {
+	if page.HasMore || s.progress.Phase == api.PhaseTakedowns && !s.isRequestedComparison {
 		return page.HasMore, nil
 	} else if len(s.unapplied) == 0 {
 		if s.progress.SourceTime = source.Time; source.Role == api.RolePrimary { // A demoted source may lack the takedowns of its successor.
@@ -320,6 +325,10 @@ func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error)
 		return false, err
 	} else if _, err := s.applyVideos(ctx, ids, selected); err != nil {
 		return false, err
+	} else if phase == api.PhaseMergeSource && len(ids) < limit {
+		if err := s.mergeDeletedVideos(ctx); err != nil {
+			return false, err
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -329,6 +338,24 @@ func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error)
 		s.progress.Phase, s.progress.ComparedID = nextPhase, ""
 	}
 	return true, nil
+}
+
+// mergeDeletedVideos covers those that the new primary has deleted since its promotion, which neither site may list.
+// Their undelete must not publish what the former primary has hidden or purged.
+func (s *session) mergeDeletedVideos(ctx context.Context) error {
+	for hasMore := true; hasMore; {
+		page, err := s.Source.ListChanges(ctx, client.ChangeOptions{After: s.deletesCursor, Operations: []string{"delete"}, Since: s.source.Since, Limit: s.getListLimit()})
+		if client.HasStatus(err, http.StatusGone) {
+			s.deletesCursor = ""
+		}
+		if err != nil {
+			return wrapSiteError("source", err)
+		} else if _, err := s.applyVideos(ctx, listChangedIDs(page.Changes), laneDeletes); err != nil {
+			return err
+		}
+		s.deletesCursor, hasMore = page.Cursor, page.HasMore
+	}
+	return nil
 }
 
 func listIDs(ctx context.Context, site Site, after string, limit int) (ids []string, _ error) {

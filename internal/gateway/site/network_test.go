@@ -28,6 +28,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/changelog"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
@@ -172,7 +173,11 @@ func (s *modelSite) getSnapshots(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *modelSite) listChanges(writer http.ResponseWriter, request *http.Request) error {
-	page, err := s.catalog.ListChanges(request.Context(), request.URL.Query().Get("after"), changelog.Filter{}, 3)
+	var filter changelog.Filter
+	if operation := request.URL.Query().Get("operation"); operation != "" {
+		filter.Operations = []videostate.Operation{videostate.Operation(operation)}
+	}
+	page, err := s.catalog.ListChanges(request.Context(), request.URL.Query().Get("after"), filter, 3)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,65 @@
+package site
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/cli/standby"
+)
+
+// startLibrary uploads videoCount videos, and returns a mirror without faults whose mean round trip is 80 ms.
+func startLibrary(t *testing.T, videoCount int) (*simulation, *standby.Mirror) {
+	s := newSimulation(t, 0, nil)
+	for index := range videoCount {
+		_, err := s.writeRandomly(s.primary, fmt.Sprint("video-", index), "upload")
+		require.NoError(t, err)
+	}
+	return s, &standby.Mirror{
+		Source: s.primary.remote, Target: s.standby.remote, Parallel: 8, ShardCount: 1,
+		OnWarning: func(string) {}, OnResult: func(string, standby.Outcome, string) {},
+	}
+}
+
+func TestFailbackMergesTheHidesOfAVideoThatBothSitesHaveDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 1)
+		const id = "video-0"
+		_, err := mirror.Run(t.Context())
+		require.NoError(t, err)
+		partition := s.promoteStandby()
+		partition.write(s.primary, id, "hide")
+		partition.write(s.primary, id, "delete")
+		partition.write(s.standby, id, "delete")
+		mirror.Source, mirror.Target = mirror.Target, mirror.Source
+		_, err = mirror.Run(t.Context())
+		require.NoError(t, err)
+		state, err := s.standby.catalog.GetVideoState(t.Context(), id)
+		require.NoError(t, err)
+		require.NotNil(t, state.DenyList)
+		require.Len(t, state.DenyList.Entries, 1)
+	})
+}
+
+// That of a large library takes longer than the lease.
+func TestRequestedComparisonRenewsTheLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 60)
+		_, err := mirror.Run(t.Context())
+		require.NoError(t, err)
+		startedAt := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		mirror.Compares, mirror.Follows, mirror.MaxPendingCount = true, true, 1
+		_, err = mirror.Run(ctx)
+		require.NoError(t, err)
+		site, err := s.standby.local.GetSite(t.Context(), true)
+		require.NoError(t, err)
+		require.EqualValues(t, "takedowns", site.Mirrors[0].Phase)
+		require.Greater(t, site.ServesUntil.Sub(startedAt), DefaultLease+2*time.Second)
+	})
+}
