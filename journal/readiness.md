@@ -33,12 +33,16 @@ The interval now has 8 steps, whose delays add up. That case also showed that a 
 
 A gateway that ran for 20 ms of every 2 s finished none of its requests, and each viewer waited for its timeout of 10 s. Its comparison took 10 s too, because it needs as many wake-ups as a request.
 
-| `outage-slow-gateway.yaml`, seed 1 | Stalled viewers of about 440 | Timeouts |
-| --- | --- | --- |
-| Before | 11 | 146 |
-| Abort playback requests once unready | 5 | 2 |
-| **Abort them, and be unready, from the second late wake-up, until a comparison finds no better gateway** | 0 | 0 |
+| Variant, on cores that were 90% busy | Stalled viewers of about 450 in `outage-slow-gateway.yaml` |
+| --- | --- |
+| Before | 11 |
+| Abort playback requests once unready | 5 |
+| Abort them from the second late wake-up, without waiting for the comparison | 0, 12, 8 |
+| Also refuse connections, and close the idle ones | 8 |
+| **Detect it in a goroutine of its own, and shut down every connection** | See [the results](outage-admission.md#results) |
 
-- The connection is closed without a response. nginx then tries another gateway, but passes a 503 on, and a player counts a start's 503 as a refusal.
-- If all gateways starve together, each is unready during its first comparison, about as long as one request would take.
+- A 503 was not tried. nginx passes it on, but tries another gateway after a closed connection, and a player counts a start's 503 as a refusal.
+- Clients repeat an aborted request on another connection to the same gateway, which costs another wake-up. A socket that has stopped listening refuses them without any.
+- In a slice of 20 ms on busy cores, the process used 7 ms of CPU time and completed about ten hand-overs between goroutines. Closing 50 idle connections took 12 s, because each `Close` waits for its reader. `shutdown` waits for nothing.
 - Readiness at first still waited for the comparison. `/readyz` then answered 200 for up to 22 s while every request was aborted.
+- **Cost.** Uploads through a starved gateway end too. If all gateways starve together, each refuses connections until it has completed a comparison, about as long as one request would take. A gateway whose own load delays it is not starved, and neither is a sole one.

@@ -23,6 +23,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/gateway/playback"
+	"github.com/sovira/vodstore/internal/gateway/readiness"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/restapi"
 	"github.com/sovira/vodstore/internal/gateway/secrets"
@@ -38,7 +39,6 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
-	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/clustertime"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -144,8 +144,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := g.secrets.Initialize(); err != nil {
 		return err
 	}
-	listener, err := nonblock.Listen(config.HTTPListen)
-	if err != nil {
+	if g.outage.listener, err = readiness.Listen(config.HTTPListen); err != nil {
 		return err
 	}
 	process.Server.ConnContext = response.AddConnection
@@ -164,7 +163,7 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	group.Go(func() error { return process.Serve(ctx) })
-	group.Go(func() error { return g.servePublic(ctx, listener) })
+	group.Go(func() error { return g.servePublic(ctx, g.outage.listener) })
 	group.Go(func() error { return g.register(ctx) })
 	go g.clock.Run(ctx)
 	go g.pauses.Run(ctx)

@@ -6,14 +6,15 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sovira/vodstore/internal/gateway/descriptors"
 	"github.com/sovira/vodstore/internal/gateway/fallback"
 	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/gateway/readiness"
-	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -32,8 +33,17 @@ type outageState struct {
 	prover    markerquorum.Prover
 	fallback  *fallback.Reader
 	readiness *readiness.Monitor
-	// playbackAborter is enabled during readiness.FaultCPU.
-	playbackAborter response.Aborter
+	// listener and connections are those of the public port.
+	listener    *readiness.Listener
+	connections atomic.Pointer[descriptors.Listener]
+}
+
+// setStarved makes clients fail over at once, in a way that needs no further CPU time (journal/readiness.md).
+func (s *outageState) setStarved(isStarved bool) {
+	s.listener.SetSuspended(isStarved)
+	if connections := s.connections.Load(); isStarved && connections != nil {
+		connections.ShutDownConnections()
+	}
 }
 
 // prepareOutages must precede every read of the catalog.

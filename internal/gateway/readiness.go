@@ -90,10 +90,11 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 			return probeProcedure.Call(ctx, g.node.Client, address, request)
 		},
 		IsHostReachable: isHostReachable,
+		GetCPUTime:      getCPUTime,
 		OnChange: func(fault readiness.Fault) {
 			g.node.Ready.Store(fault == "")
 			g.playback.IsUnready.Store(fault != "")
-			g.outage.playbackAborter.SetEnabled(fault == readiness.FaultCPU)
+			g.outage.setStarved(fault == readiness.FaultCPU)
 			if setGauge(fault); fault == "" {
 				g.node.Logger.Info("gateway is ready again")
 			} else {
@@ -111,4 +112,10 @@ func isHostReachable(ctx context.Context, address string) bool {
 		_ = connection.Close() // Nothing was sent.
 	}
 	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

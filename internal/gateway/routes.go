@@ -38,13 +38,14 @@ func (g *gateway) serveHTTP(ctx context.Context, listener net.Listener, handler 
 	// The deadline of a stream has no effect while its connection is blocked.
 	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: time.Minute}
 	server.ConnContext = response.AddConnection
-	listener = descriptors.LimitConnections(ctx, server, listener)
+	limited := descriptors.LimitConnections(ctx, server, listener)
+	g.outage.connections.Store(limited)
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {
-			return server.Serve(listener)
+			return server.Serve(limited)
 		}
 		server.TLSConfig = g.newTLSConfig()
-		return server.ServeTLS(listener, "", "")
+		return server.ServeTLS(limited, "", "")
 	})
 }
 
@@ -73,7 +74,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	})
 	apiHandler := crossOrigin.Handler(restHandler)
 	otherHandler := crossOrigin.Handler(mux)
-	playbackHandler := g.outage.playbackAborter.Wrap(g.addRebuildGate(g.rest.Site.AddLeaseGate(g.responder.Adapt(g.servePlayback))))
+	playbackHandler := g.addRebuildGate(g.rest.Site.AddLeaseGate(g.responder.Adapt(g.servePlayback)))
 	return g.addOutageHandling(addUploadSlash(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -20,8 +21,8 @@ const (
 	retryInterval   = 10 * time.Millisecond
 )
 
-// limitedListener counts the connections of one http.Server.
-type limitedListener struct {
+// Listener counts the connections of one http.Server.
+type Listener struct {
 	net.Listener
 	ctx context.Context
 
@@ -39,18 +40,18 @@ type idleConnection struct {
 
 // LimitConnections sets server.ConnState, and returns the listener that server must serve until ctx ends. Near the limit
 // on open files, that closes the connection which has been idle for longest, or else leaves new ones in the kernel's queue.
-func LimitConnections(ctx context.Context, server *http.Server, listener net.Listener) net.Listener {
+func LimitConnections(ctx context.Context, server *http.Server, listener net.Listener) *Listener {
 	return limitConnections(ctx, server, listener, GetUsage)
 }
 
-func limitConnections(ctx context.Context, server *http.Server, listener net.Listener, getUsage func() Usage) net.Listener {
-	l := &limitedListener{Listener: listener, ctx: ctx, connections: map[net.Conn]*list.Element{}}
+func limitConnections(ctx context.Context, server *http.Server, listener net.Listener, getUsage func() Usage) *Listener {
+	l := &Listener{Listener: listener, ctx: ctx, connections: map[net.Conn]*list.Element{}}
 	server.ConnState = l.recordState
 	go wait.Repeat(ctx, SampleInterval, func() { l.updateMaxCount(getUsage) })
 	return l
 }
 
-func (l *limitedListener) updateMaxCount(getUsage func() Usage) {
+func (l *Listener) updateMaxCount(getUsage func() Usage) {
 	l.mutex.Lock()
 	connectionCount := len(l.connections)
 	l.mutex.Unlock()
@@ -61,7 +62,7 @@ func (l *limitedListener) updateMaxCount(getUsage func() Usage) {
 	l.maxCount = max(int(maxOpenShare*float64(usage.Limit))-otherCount, int(minConnectionShare*float64(usage.Limit)))
 }
 
-func (l *limitedListener) recordState(connection net.Conn, state http.ConnState) {
+func (l *Listener) recordState(connection net.Conn, state http.ConnState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	element, isOpen := l.connections[connection]
@@ -79,7 +80,7 @@ func (l *limitedListener) recordState(connection net.Conn, state http.ConnState)
 }
 
 // Accept implements net.Listener. The server reports each connection as new before it calls Accept again.
-func (l *limitedListener) Accept() (net.Conn, error) {
+func (l *Listener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	for err == nil && !l.closeExcessConnections() && wait.Sleep(l.ctx, retryInterval) {
 	}
@@ -87,7 +88,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 }
 
 // closeExcessConnections reports whether another connection fits.
-func (l *limitedListener) closeExcessConnections() bool {
+func (l *Listener) closeExcessConnections() bool {
 	for {
 		excess, hasRoom := l.takeExcessConnection()
 		if excess == nil {
@@ -99,7 +100,7 @@ func (l *limitedListener) closeExcessConnections() bool {
 	}
 }
 
-func (l *limitedListener) takeExcessConnection() (excess net.Conn, hasRoom bool) {
+func (l *Listener) takeExcessConnection() (excess net.Conn, hasRoom bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	oldest, hasRoom := l.idle.Front(), len(l.connections) < l.maxCount
@@ -108,4 +109,18 @@ func (l *limitedListener) takeExcessConnection() (excess net.Conn, hasRoom bool)
 		delete(l.connections, excess)
 	}
 	return excess, hasRoom
+}
+
+// ShutDownConnections ends all connections. Unlike Close, it waits for no other goroutine.
+func (l *Listener) ShutDownConnections() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for connection := range l.connections {
+		if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+			connection = encrypted.NetConn()
+		}
+		if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+			_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) }) // It may have ended already.
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,4 +97,20 @@ func TestNewConnectionWaitsWhileAllOthersHaveRequests(t *testing.T) {
 		requireResponse(t, waiting)
 		require.InDelta(t, time.Minute+minIdleDuration, time.Since(startedAt), float64(2*retryInterval))
 	})
+}
+
+func TestShutDownConnectionsEndsAWaitingRequest(t *testing.T) {
+	var limited *Listener
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		limited.ShutDownConnections()
+		<-request.Context().Done()
+	}))
+	limited = LimitConnections(t.Context(), server.Config, server.Listener)
+	server.Listener = limited
+	server.StartTLS()
+	defer server.Close()
+	if response, err := server.Client().Get(server.URL); err == nil {
+		require.NoError(t, response.Body.Close())
+		t.Fatalf("status=%d, expected no response", response.StatusCode)
+	}
 }

@@ -16,9 +16,13 @@ const (
 	isolationTimeout = 2 * time.Second
 )
 
+func (m *Monitor) drawPeers() []*cluster.Node {
+	return drawNodes(m.ListNodes(), comparedPeerCount, func(node *cluster.Node) bool { return node.Role == cluster.RoleGateway && node.Name != m.Name })
+}
+
 // compareWithPeers returns a fault if most of the peers that answer are better, so that an overload removes under half of the gateways.
 func (m *Monitor) compareWithPeers(ctx context.Context, own Condition, storage []*cluster.Node) Fault {
-	peers := drawNodes(m.ListNodes(), comparedPeerCount, func(node *cluster.Node) bool { return node.Role == cluster.RoleGateway && node.Name != m.Name })
+	peers := m.drawPeers()
 	if len(peers) == 0 {
 		return ""
 	}
@@ -54,6 +58,8 @@ func (m *Monitor) compareWithPeers(ctx context.Context, own Condition, storage [
 		}
 	}
 	switch {
+	case answeredCount == 0 && ctx.Err() != nil && m.isStarved.Load():
+		return FaultCPU
 	case answeredCount == 0 && isolation != nil && <-isolation:
 		return FaultIsolated
 	case 2*betterCount <= answeredCount:

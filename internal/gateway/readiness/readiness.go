@@ -2,7 +2,7 @@
 //
 // A gateway leaves only in favour of a ready one that lacks its fault and has no other, so a fault that all
 // share removes none. The exceptions can neither compare nor serve: a gateway that reaches nothing at all, and a
-// starved one until its first comparison ends.
+// starved one until it has completed a comparison.
 package readiness
 
 import (
@@ -10,6 +10,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,9 +27,6 @@ const (
 	stepsPerProbe = 8
 	// The gap between the two delays keeps gateways of about equal speed from displacing each other.
 	maxOwnDelay, maxPeerDelay = 300 * time.Millisecond, 100 * time.Millisecond
-	// A process is starved from minLateWakeups consecutive wake-ups that are late by maxWakeupDelay. A request needs at
-	// least four wake-ups, so none meets the limit of a start.
-	minLateWakeups, maxWakeupDelay = 2, 500 * time.Millisecond
 	// The ages differ by more than the polls' interval, so no gateway looks better for noticing an outage later.
 	maxOwnPollAge, maxPeerPollAge = 2500 * time.Millisecond, 1400 * time.Millisecond
 	// comparisonInterval separates the comparisons of a ready gateway whose condition is unchanged.
@@ -60,6 +58,8 @@ type Config struct {
 	ProbePeer func(ctx context.Context, address string, request *ProbeRequest) (*Condition, error)
 	// IsHostReachable reports whether the kernel at address accepts or refuses a connection, as it does for a paused or dead process.
 	IsHostReachable func(ctx context.Context, address string) bool
+	// GetCPUTime returns what this process has used.
+	GetCPUTime func() time.Duration
 	// OnChange is called with each new result.
 	OnChange func(Fault)
 }
@@ -79,8 +79,13 @@ func (c Condition) isBetterThan(other Condition) bool {
 type Monitor struct {
 	Config
 	isReady     atomic.Bool
-	lateAt      atomic.Pointer[time.Time]         // when a probe was last overdue by maxPeerDelay
+	lateAt      atomic.Pointer[time.Time] // when a probe was last overdue by maxPeerDelay
+	isStarved   atomic.Bool
 	extendSleep func(time.Duration) time.Duration // nil except in tests
+
+	mutex                      sync.Mutex // guards the following fields, and orders the calls of OnChange
+	probedFault, reportedFault Fault
+	hasNoBetterPeers           bool
 }
 
 // ServeProbe answers another gateway that has a fault.
@@ -94,9 +99,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	m.isReady.Store(true)
 	defer m.isReady.Store(false)
 	var state faultState
-	var lateWakeupCount int
-	for reported, stepCount, dueAt := Fault(""), 0, time.Now().Add(probeInterval); ; {
-		wakeupDueAt := time.Now().Add(probeInterval / stepsPerProbe)
+	go m.monitorWakeups(ctx)
+	for stepCount, dueAt := 0, time.Now().Add(probeInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -107,9 +111,6 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 		case <-m.after(probeInterval / stepsPerProbe):
 			stepCount++
-			if lateWakeupCount++; time.Since(wakeupDueAt) < maxWakeupDelay {
-				lateWakeupCount = 0
-			}
 			delay := time.Since(dueAt) + probeInterval*time.Duration(stepsPerProbe-stepCount)/stepsPerProbe
 			if delay > maxPeerDelay {
 				m.lateAt.Store(new(time.Now()))
@@ -119,11 +120,24 @@ func (m *Monitor) Run(ctx context.Context) {
 				stepCount, dueAt = 0, time.Now().Add(probeInterval)
 			}
 		}
-		if fault := state.getFault(lateWakeupCount >= minLateWakeups); fault != reported && ctx.Err() == nil {
-			reported = fault
-			m.isReady.Store(reported == "")
-			m.OnChange(reported)
-		}
+		m.publishResult(ctx, func() { m.probedFault, m.hasNoBetterPeers = state.fault, state.hasVerdict && state.verdict == "" })
+	}
+}
+
+// publishResult calls update under the mutex, and then OnChange if the result has changed. A starved process
+// does not wait for its first comparison, which takes as long as a request.
+func (m *Monitor) publishResult(ctx context.Context, update func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update()
+	fault := m.probedFault
+	if m.isStarved.Load() && !m.hasNoBetterPeers {
+		fault = FaultCPU
+	}
+	if fault != m.reportedFault && ctx.Err() == nil {
+		m.reportedFault = fault
+		m.isReady.Store(fault == "")
+		m.OnChange(fault)
 	}
 }
 
@@ -161,14 +175,6 @@ type faultState struct {
 	comparedAt                  time.Time
 	verdict                     Fault // of the last comparison since firstFailedAt
 	hasVerdict                  bool
-}
-
-// getFault does not wait for the first comparison of a starved process, which takes as long as a request.
-func (s *faultState) getFault(isStarved bool) Fault {
-	if isStarved && (!s.hasVerdict || s.verdict != "") {
-		return FaultCPU
-	}
-	return s.fault
 }
 
 func (s *faultState) needsComparison(own Condition) bool {

@@ -21,6 +21,7 @@ import (
 type fault struct {
 	roundTrip                           time.Duration // to every other node
 	throttlePeriod                      time.Duration // The process runs only at the multiples of this time.
+	isOverloaded                        bool          // It uses a whole processor.
 	isDead, lacksMetadata, lacksStorage bool
 	lacksZone                           bool // a third of the storage nodes
 }
@@ -96,6 +97,12 @@ func (s *site) newMonitor(index int, listNodes func() []cluster.Node) *Monitor {
 			}
 			return s.monitors[peer].ServeProbe(ctx, request)
 		},
+		GetCPUTime: func() time.Duration {
+			if s.getFault(index).isOverloaded {
+				return time.Duration(time.Now().UnixNano())
+			}
+			return 0
+		},
 		OnChange: func(result Fault) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -124,7 +131,7 @@ func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 	for own, expected := range map[fault]Fault{
 		cutOff: FaultIsolated, {roundTrip: 800 * time.Millisecond}: FaultStorage, {lacksStorage: true}: FaultStorage, {lacksMetadata: true}: FaultMetadata,
 		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultStorage, {throttlePeriod: 2 * time.Second}: FaultCPU,
-		{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}: FaultCPU,
+		{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}: FaultCPU, {throttlePeriod: 2 * time.Second, roundTrip: 4 * time.Second}: FaultCPU,
 	} {
 		runSite(t, 3, func(t *testing.T, s *site) {
 			s.requireResultsAfter(t, time.Minute, "", "", "")
@@ -140,7 +147,8 @@ func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 
 func TestSharedFaultMakesNoGatewayUnready(t *testing.T) {
 	for _, shared := range []fault{{lacksStorage: true}, {lacksMetadata: true}, {lacksStorage: true, lacksMetadata: true}, {lacksZone: true},
-		{roundTrip: 1500 * time.Millisecond}, {throttlePeriod: 100 * time.Millisecond}, {throttlePeriod: time.Second}} {
+		{roundTrip: 1500 * time.Millisecond}, {throttlePeriod: 100 * time.Millisecond}, {throttlePeriod: time.Second},
+		{throttlePeriod: time.Second, roundTrip: time.Second, isOverloaded: true}} {
 		for gatewayCount := 1; gatewayCount <= 4; gatewayCount++ {
 			t.Run(fmt.Sprintf("%+v/%d", shared, gatewayCount), func(t *testing.T) {
 				runSite(t, gatewayCount, func(t *testing.T, s *site) {

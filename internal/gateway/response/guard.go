@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 const accessCheckInterval = time.Second
@@ -95,8 +97,10 @@ func (g *Guard) repeatCheck() {
 	case g.timer == nil:
 	case err == nil:
 		g.timer.Reset(accessCheckInterval)
+	case g.request.ProtoMajor == 1:
+		go g.request.Context().Value(connectionKey{}).(*nonblock.Conn).Close()
 	default:
-		abortResponse(g.ResponseWriter, g.request)
+		_ = http.NewResponseController(g.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // It resets the stream.
 	}
 }
 

@@ -27,21 +27,10 @@ func serveEndlessBody(guard *Guard, request *http.Request) (err error) {
 	})
 }
 
-func startServer(t *testing.T, usesHTTP2 bool, handler http.Handler) *httptest.Server {
-	server := httptest.NewUnstartedServer(handler)
-	require.NoError(t, server.Listener.Close())
-	listener, err := nonblock.Listen("127.0.0.1:0")
-	require.NoError(t, err)
-	server.Listener, server.Config.ConnContext, server.EnableHTTP2 = listener, AddConnection, usesHTTP2
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	return server
-}
-
 func TestGuardEndsABlockedWrite(t *testing.T) {
 	for _, usesHTTP2 := range []bool{false, true} {
 		var isRevoked, hasEnded atomic.Bool
-		server := startServer(t, usesHTTP2, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			defer hasEnded.Store(true)
 			_ = serveEndlessBody(NewGuard(writer, request, time.Now(), func() error {
 				if isRevoked.Load() {
@@ -50,6 +39,12 @@ func TestGuardEndsABlockedWrite(t *testing.T) {
 				return nil
 			}), request)
 		}))
+		require.NoError(t, server.Listener.Close())
+		listener, err := nonblock.Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		server.Listener, server.Config.ConnContext, server.EnableHTTP2 = listener, AddConnection, usesHTTP2
+		server.StartTLS()
+		t.Cleanup(server.Close)
 		received, err := server.Client().Get(server.URL)
 		require.NoError(t, err)
 		t.Cleanup(func() { received.Body.Close() })
