@@ -31,11 +31,12 @@ type pausedViewers struct {
 	// usualCount is that of the active streams.
 	usualCount float64
 	// duplicateCount is that of the streams that have appeared without a start or a pause. While a gateway is slow
-	// or cut off, others serve its streams too, and the end of that is no pause.
+	// or cut off, others serve its streams too, and a CDN that has lost its cache sends the streams that it had served.
+	// The end of that is no pause.
 	duplicateCount float64
 	// expiredCount is that of the viewers who have paused for over maxViewerPause, and may still resume.
 	expiredCount  float64
-	activeSeconds float64 // the time for which there have been streams
+	activeSeconds float64 // the time for which there have been streams, including those that a CDN serves
 	isInBurst     bool
 	// paused and resumed are ordered by expiresAt.
 	paused, resumed []viewerGroup
@@ -63,10 +64,12 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 			uncachedRate += received[i].Streams.UncachedDepartures / elapsed
 		}
 	}
+	if activeCount > 0 || slices.ContainsFunc(latest, func(report receivedReport) bool { return len(report.Videos) > 0 }) {
+		v.activeSeconds += elapsed
+	}
 	// Silent viewers have left the traffic by the time of their departures, and their windows later than their
 	// requests. The present viewerLoad may therefore be 0, or that of the whole audience.
 	if activeCount > 0 {
-		v.activeSeconds += elapsed
 		v.playing = append(v.playing, viewerGroup{activeCount, viewerLoad, now.Add(departureLag)})
 	}
 	if len(v.playing) > 0 && !v.isInBurst {

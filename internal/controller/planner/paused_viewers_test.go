@@ -96,3 +96,27 @@ func TestExitsKeepNoCapacity(t *testing.T) {
 	runSteps(10, model.StreamCounts{Active: 1000, UncachedActive: 1000})
 	assert.Less(t, viewers.departures.getContinuingRate(), 0.0005, "the next audience has not begun to leave")
 }
+
+// The streams reach the gateways only while the CDN refills its cache.
+func TestStreamsThatReturnToACDNHaveNotPaused(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierVideos []model.VideoDemand
+		expectedCount float64
+	}{"starts have preceded": {[]model.VideoDemand{{AdmittedRate: 1}}, 0}, "an idle site has taken them over": {nil, 800}} {
+		var viewers pausedViewers
+		now, activeCount := time.Unix(1e9, 0), 0
+		runDepartures := func(perSecond, seconds int) {
+			for range seconds {
+				now, activeCount = now.Add(time.Second), activeCount-perSecond
+				report := model.Demand{Interval: time.Second, Videos: test.earlierVideos, Streams: model.StreamCounts{Active: activeCount, NetDepartures: perSecond}}
+				viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, 1)
+			}
+		}
+		runDepartures(0, 200)
+		runDepartures(-80, 10)
+		runDepartures(0, 20)
+		runDepartures(80, 10)
+		runDepartures(0, 30)
+		assert.InDelta(t, test.expectedCount, viewers.sumLoad(), 100, name)
+	}
+}

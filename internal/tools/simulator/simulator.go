@@ -112,6 +112,9 @@ func (s *simulation) run() *report.Report {
 	for _, fault := range s.scenario.Faults {
 		s.schedule(fault.At, func() { s.applyFault(fault) })
 	}
+	for _, at := range s.scenario.SharedCache.LossAt {
+		s.schedule(at, func() { s.sharedCache = newCache(s.scenario.ScaleBytes(s.scenario.SharedCache.Bytes)) })
+	}
 	var viewers []*viewer
 	for _, session := range s.workload.ListSessions(workload.Shard{Count: 1}, s.scenario.Duration) {
 		viewers = append(viewers, s.addViewer(session))
