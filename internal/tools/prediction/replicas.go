@@ -62,14 +62,19 @@ func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLay
 		return layout // The controller assigns caches only by view counts.
 	}
 	// assignCache returns the bytes of the sample in a cache that holds assignedBytes of the library on each server.
-	// The controller ranks a little differently, and its marginal ranges weigh several times the mean, so the result has a margin.
-	const sampleMargin = 0.98
+	// The controller ranks with its own measurements, and each node's list ends at another score. Any such deviation
+	// adds rarer videos, which weigh far more, so the library gets a margin (journal/disk-time-at-the-limit.md).
+	const libraryMargin = 0.85
 	assignCache := func(assignedBytes int64) (sampleBytes int64) {
 		cached := selectBest(replicas, serverCount*float64(assignedBytes), math.SmallestNonzeroFloat64, rankedRange.getCacheScore)
+		remainingBytes := libraryMargin * serverCount * float64(assignedBytes)
 		for index := range cached {
-			cached[index].isCached, sampleBytes = true, sampleBytes+cached[index].Bytes
+			cached[index].isCached = true
+			if remainingBytes -= cached[index].video.Weight * float64(cached[index].Bytes); remainingBytes >= 0 {
+				sampleBytes += cached[index].Bytes
+			}
 		}
-		return int64(sampleMargin * float64(sampleBytes) / serverCount)
+		return sampleBytes / int64(serverCount)
 	}
 	var diskBytesPerSecond float64
 	for _, group := range s.Fleet {
