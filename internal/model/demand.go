@@ -31,6 +31,9 @@ type ReadProfile struct {
 	DiskAlternatives Traffic
 	// FlashReplicaObjects counts the objects that read replicas served from flash.
 	FlashReplicaObjects float64
+	// FlashReplicas has the count, as Misses, and the size of those objects. FlashAlternatives is the part that another
+	// replica could have served. Gateways of v0.7.0 report neither.
+	FlashReplicas, FlashAlternatives Traffic `cbor:",omitzero"`
 	// These count the objects after their videos' first eighth that were read from flash and from disks.
 	LaterFlashObjects, LaterMisses float64
 }
@@ -41,6 +44,8 @@ func (p *ReadProfile) Add(other ReadProfile, factor float64) {
 	p.DiskReplicas.Add(other.DiskReplicas, float32(factor))
 	p.DiskAlternatives.Add(other.DiskAlternatives, float32(factor))
 	p.FlashReplicaObjects += factor * other.FlashReplicaObjects
+	p.FlashReplicas.Add(other.FlashReplicas, float32(factor))
+	p.FlashAlternatives.Add(other.FlashAlternatives, float32(factor))
 	p.LaterFlashObjects += factor * other.LaterFlashObjects
 	p.LaterMisses += factor * other.LaterMisses
 }
@@ -51,12 +56,18 @@ func (p *ReadProfile) AddWork(work DiskWork, position float64) {
 		p.WindowWeight += math.Sqrt(float64(work.Operations*work.WindowLength) * float64(work.Bytes))
 	}
 	traffic, flashObjects := work.CountTraffic(), work.FlashShare*float64(work.WindowLength)
+	var hit Traffic
+	if work.HitBytes > 0 {
+		hit = Traffic{Misses: 1, Bytes: float32(work.HitBytes)}
+	}
 	if work.IsReplica {
 		p.DiskReplicas.Add(traffic, 1)
+		p.FlashReplicas.Add(hit, 1)
 		p.FlashReplicaObjects += flashObjects
 	}
 	if work.HasAlternative {
 		p.DiskAlternatives.Add(traffic, 1)
+		p.FlashAlternatives.Add(hit, 1)
 	}
 	if position > 1.0/8 {
 		p.LaterFlashObjects, p.LaterMisses = p.LaterFlashObjects+flashObjects, p.LaterMisses+float64(traffic.Misses)
@@ -150,6 +161,8 @@ type DiskWork struct {
 	HasAlternative bool
 	// FlashShare is the fraction of the copies that were read from flash.
 	FlashShare float64
+	// HitBytes is the size of an object that flash has served alone, or else 0.
+	HitBytes int64 `cbor:",omitempty"`
 	// Delay is set if the read was slow.
 	Delay *ReadDelay `cbor:",omitempty"`
 }

@@ -59,7 +59,8 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	}
 	p.videos.reads.uncountedHitRatio = forecast.flashHitRatio - forecast.durableHitRatio
 	cacheOnlyBytes *= 1 - forecast.getMeasuredFlashWeight()
-	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
+	// The objects that flash and assigned memory serve need no window.
+	uncachedWindowBytes := (1 - forecast.getMeasuredFlashWeight()*forecast.durableHitRatio) * float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
 	var windowBytes, nodeCacheBytes float64
 	const iterationCount = 4
 	for range iterationCount {

@@ -49,3 +49,21 @@ func TestHitsThatTheForecastTakesAsLostAreNotLostAgainInAPause(t *testing.T) {
 	profile.uncountedHitRatio = 0.5
 	require.InDelta(t, 0.4/0.6, profile.computeFallbackGrowth(readUnit{perOperation: 1}), 0.01)
 }
+
+func TestObjectsOnFlashNeedNoWindowMemory(t *testing.T) {
+	const requestRate, objectBytes = 1000, 1e6
+	forecastOperationGrowth := func(hitRatio float64) float64 {
+		planner := Planner{totals: totals{windowSeconds: 40}}
+		// The memory holds the windows of half of the requests.
+		planner.fleet.nodes = make([]Server, 1)
+		server := &planner.fleet.nodes[0]
+		server.Up, server.Status.MemoryBytes = true, requestRate/2*4*10*objectBytes/windowOvercommit
+		server.Status.FlashBytes, server.Status.CacheBytes = 1, 1
+		planner.videos.reads = describeReads(replicaWork)
+		reads := &planner.videos.reads
+		reads.LaterFlashObjects = reads.LaterMisses * hitRatio / (1 - hitRatio)
+		return planner.forecastCaches(model.Traffic{Requests: requestRate}).operationGrowth
+	}
+	require.Greater(t, forecastOperationGrowth(0), 2.0)
+	require.Equal(t, 1.0, forecastOperationGrowth(0.65))
+}

@@ -13,6 +13,8 @@ const (
 	windowOvercommit = 2.5
 	// fallbackFactor is the disk time of a read from 8 fragments over that from a read replica.
 	fallbackFactor = 1.8
+	// readAheadFactor is the objects that windows read for each requested one.
+	readAheadFactor = 1.25
 )
 
 // readProfile is a moving sum of the gateways' reports on how they read.
@@ -77,5 +79,19 @@ func (r *readProfile) computeFallbackGrowth(unit readUnit) float64 {
 		countedRatio := r.computeFlashHitRatio() - r.uncountedHitRatio
 		hitCount = min(hitCount, float64(r.delivered.Misses)*countedRatio/(1-countedRatio))
 	}
-	return (addedLoad + hitCount*missCost) / (totalLoad + 1)
+	return (addedLoad + hitCount*min(missCost, r.estimateLostHitCost(unit))) / (totalLoad + 1)
+}
+
+// estimateLostHitCost returns the reads for one object of a lost cache, or infinity without measurements. Caches prefer
+// small objects, such as audio, and popular ones, which have another replica, so that is less than a miss costs.
+func (r *readProfile) estimateLostHitCost(unit readUnit) float64 {
+	hits, misses := r.FlashReplicas, r.DiskReplicas
+	if hits.Bytes < 1 || misses.Bytes < 1 {
+		return math.Inf(1)
+	}
+	// The cheapest window's length falls with the square root of the object size.
+	sizeRatio := float64(hits.Bytes / hits.Misses / (misses.Bytes / misses.Misses))
+	scaled := model.Traffic{Operations: misses.Operations * float32(math.Sqrt(sizeRatio)), Bytes: misses.Bytes * float32(sizeRatio)}
+	fragmentShare := max(0, 1-float64(r.FlashAlternatives.Bytes/hits.Bytes))
+	return readAheadFactor * (1 + (fallbackFactor-1)*fragmentShare) * unit.countReads(scaled) / float64(misses.Misses)
 }

@@ -52,3 +52,16 @@ func TestFlashHitsAtBeginningsDoNotLast(t *testing.T) {
 	}
 	assert.InDelta(t, 0.5, profile.computeFlashHitRatio(), 0.02)
 }
+
+func TestLostHitsCostByTheirSizeAndTheirAlternatives(t *testing.T) {
+	computeAddedGrowth := func(hitBytes int64, hasAlternative bool) float64 {
+		hit := model.DiskWork{WindowLength: 1, IsReplica: true, FlashShare: 1, HitBytes: hitBytes, HasAlternative: hasAlternative}
+		profile := describeReads(replicaWork, hit)
+		// A window's positioning takes as long as its transfer.
+		return profile.computeFallbackGrowth(readUnit{perOperation: 1, perByte: 1 / 10e6}) - (fallbackFactor - 1)
+	}
+	assert.InDelta(t, 0.1*fallbackFactor, computeAddedGrowth(1e6, false), 0.001, "a hit like the misses")
+	assert.InDelta(t, 0.1*readAheadFactor, computeAddedGrowth(1e6, true), 0.001, "with another replica")
+	assert.InDelta(t, 0.1*readAheadFactor*(0.1+0.01)/2, computeAddedGrowth(1e4, true), 0.001, "audio")
+	assert.InDelta(t, 0.1*fallbackFactor, computeAddedGrowth(0, true), 0.001, "a gateway that reports no sizes")
+}

@@ -201,7 +201,7 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 	}
 	// Such a window is as long as the cached range, and most readers leave it early. Its objects count as they are read.
 	if o.window.hit = (model.DiskWork{}); o.work.Operations == 0 && o.work.FlashShare > 0 {
-		o.work.WindowLength = 1
+		o.work.WindowLength, o.work.HitBytes = 1, int64(o.getObjectBytes())
 		o.window.hit = o.work
 	}
 	if o.priority.Work != nil {
