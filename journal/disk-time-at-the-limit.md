@@ -1,0 +1,34 @@
+# Where a disk's time goes at the admission limit
+
+**Problem.** Assigned memory, alternates, outer cylinders and a lower reserve had landed without a measurement of what they left.
+
+## Method
+
+```sh
+sudo test/bench/capacity.py --bench ./vodstore --seed 9401 --cluster-dir /dev/shm/library library=165,auto memory=200,auto zones=235 flash=280
+```
+
+Each trial of `812a6a88` measured 75 s, once, with default settings, on emulated disks. The first four rows had 8 cores and seed 9401. The others shared 32 cores and had seed 9402. The p99 scheduling lag was at most 8 ms.
+Transfers and hiccups are the nodes' counted bytes and operations, priced by their fitted models. Players count the bytes that they discard. Positioning is the rest of the measured busy time.
+
+## The table
+
+Figures are milliseconds of one disk for each played segment of 4 s, so the viewers for each disk are 4,000 over the sum. The **limit** is the disks' bandwidth over the played bytes that no cache serves.
+
+| Scenario | Played | Discarded by players | Read and never requested | Positioning | Hiccups | Idle | Viewers | Limit | Busy: mean; 90%; most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `library` | 11.4 | 3.1 | 2.1 | 3.0 | 1.5 | 1.1 | 179 | 351 | 0.95; 0.96; 0.97 |
+| `memory` | 10.1 | 2.8 | 2.3 | 2.2 | 1.2 | 1.0 | 204 | 396 | 0.95; 0.97; 0.97 |
+| `zones`, with refusals | 8.7 | 2.4 | 2.0 | 2.2 | 1.2 | 0.5 | 236 | 460 | 0.97; 0.98; 0.99 |
+| `flash`, with refusals | 7.1 | 1.8 | 1.5 | 2.0 | 0.9 | **3.2** | 245 | 563 | 0.81; 0.86; 0.87 |
+| `cdn-origin` | 12.8 | 3.4 | 2.5 | 3.0 | 1.4 | 0.4 | 170 | 313 | 0.98; 0.99; 0.99 |
+| `no-history`, below its limit | 11.8 | 3.3 | 2.5 | 3.4 | 1.8 | 3.8 | 150 | 339 | 0.86; 0.92; 0.94 |
+| `generations` | 14.0 | 3.9 | 2.2 | 3.6 | 1.9 | 3.0 | 140 | 286 | 0.89; 0.98; 0.98 |
+| `full-disks` | 11.9 | 3.3 | 3.2 | 5.8 | 2.9 | 1.1 | 141 | 336 | 0.96; 0.97; 0.97 |
+| `clips`, with refusals | 5.7 | 3.0 | 1.7 | **8.8** | **4.4** | 1.9 | 157 | 702 | 0.93; 0.94; 0.94 |
+
+The median start took 0.10 s in `library`, and the slowest 1% over 0.54 s, which is one hiccup.
+
+- **Most rows are within twice their limit, and have no tail.** The busiest of equal disks is 2 points above the mean, because reads choose between alternates.
+- **Admission leaves little idle,** except with flash. Its reserve is covered by the viewers who finish, and by their buffers.
+- **Clips are bound by operations:** 1.02 for each played segment, or 9 for each start. By the gateways' counts, one is the manifest, and about four read fragments, for the 9% of the objects that have no replica.
