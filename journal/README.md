@@ -159,6 +159,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [hard-disk-results](hard-disk-results.md): What the runs on emulated disks, capped disks and 1,800 servers found.
 - [library-results](library-results.md): Every trial behind the capacities of the library scenarios.
 - [capacity-baselines](capacity-baselines.md): Capacity with the default settings, and what limits it.
+- [disk-time-at-the-limit](disk-time-at-the-limit.md): Where a disk's time goes at the admission limit.
 - [adaptive-players](adaptive-players.md): Players that choose their rung, calibrated against real ones.
 - [byte-path-baseline](byte-path-baseline.md): Replicas and fragments at their real size, against an nginx proxy.
 - [peak-on-machines](peak-on-machines.md): The peak with default settings on 225 and 1,800 servers.
