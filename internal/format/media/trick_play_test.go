@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/hls"
@@ -67,4 +69,34 @@ func TestOnlyVideoTracksOfFilesAndTitlesHaveTrickPlay(t *testing.T) {
 	require.False(t, found)
 	title := storeBytes(t, buildArchive(map[string]string{"a.mp4": string(movie), "keyframe-0.jpg": "p"}))
 	require.False(t, trickplay.IsDerivedPath(title.Manifest, "keyframe-0.jpg"))
+}
+
+func TestPictureOfATransportStreamEndsWithItsFrame(t *testing.T) {
+	const (
+		delimiter, nextSlice = "\x00\x00\x00\x01\x09\xf0", "\x00\x00\x01\x41\x88next"
+		frame                = delimiter + "\x00\x00\x01" + interlacedSPS + "\x00\x00\x01\x65\x88\x80frame"
+		firstField           = delimiter + "\x00\x00\x01" + interlacedSPS + "\x00\x00\x01\x65\x88\x86top"
+		secondField          = delimiter + "\x00\x00\x01\x41\x88\x86bottom"
+	)
+	for name, test := range map[string]struct{ payloads, expected []string }{
+		"one packet":        {[]string{frame, delimiter + nextSlice}, []string{frame}},
+		"last frame":        {[]string{frame}, []string{frame}},
+		"split frame":       {[]string{frame, "rest", delimiter + nextSlice}, []string{frame, "rest"}},
+		"split slices":      {[]string{frame, "\x00\x00\x01\x65\x08slice", nextSlice}, []string{frame, "\x00\x00\x01\x65\x08slice"}},
+		"shared packet":     {[]string{frame, "rest" + nextSlice}, []string{frame, "rest" + strings.Repeat("\x00", len(nextSlice))}},
+		"trailing boundary": {[]string{frame + delimiter, nextSlice}, []string{frame + strings.Repeat("\x00", len(delimiter))}},
+		"fields":            {[]string{firstField, secondField, delimiter + nextSlice}, []string{firstField, secondField}},
+	} {
+		buildPackets := func(payloads []string) (packets []byte) {
+			for index, payload := range payloads {
+				packets = append(packets, buildVideoPacket(index, payload)...)
+			}
+			return packets
+		}
+		source := hls.Resource{Kind: hls.KindSegment}
+		picture, err := trickplay.Derive(&manifest.Manifest{Format: manifest.FormatMPEGTS, Renditions: []manifest.Rendition{{Codecs: "avc1.64001e"}}}, &source,
+			func(int) ([]byte, error) { return buildPackets(test.payloads), nil })
+		require.NoError(t, err, name)
+		assert.Equal(t, buildPackets(test.expected), picture, name)
+	}
 }

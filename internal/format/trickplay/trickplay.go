@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/mpegts"
+	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
 const (
@@ -99,7 +100,11 @@ func Derive(m *manifest.Manifest, source *hls.Resource, readPrefix func(minBytes
 		playlist, err := readPrefix(int(source.Size()))
 		return convertPlaylist(string(playlist)), err
 	case m.Format == manifest.FormatMPEGTS:
-		return mpegts.ExtractFirstPicture(readPrefix, len(source.Body))
+		syntax := track.HEVC
+		if strings.HasPrefix(m.Renditions[0].Codecs, "avc") {
+			syntax = track.H264
+		}
+		return mpegts.ExtractFirstPicture(readPrefix, len(source.Body), syntax)
 	}
 	return mp4.ExtractFirstSample(readPrefix)
 }
