@@ -27,12 +27,12 @@ type Table struct {
 }
 
 type entry struct {
-	// mutex guards stream, isAdmittedHere and excessViewers.
-	mutex          sync.Mutex
-	stream         Stream
-	isAdmittedHere bool
-	excessSlots    *semaphore.Weighted
-	blockedCount   atomic.Int32 // requests that wait for a slot
+	// mutex guards stream, admittedAt and excessViewers.
+	mutex        sync.Mutex
+	stream       Stream
+	admittedAt   time.Time // zero unless this gateway has admitted the stream
+	excessSlots  *semaphore.Weighted
+	blockedCount atomic.Int32 // requests that wait for a slot
 	// excessViewers is the media seconds per second of the excess requests, as of the last request.
 	excessViewers float64
 }
@@ -52,7 +52,7 @@ func (t *Table) CountViewers(now time.Time) int {
 	var count float64
 	for current := range t.entries.Values() {
 		current.mutex.Lock()
-		if count += current.getExcessViewers(now) + float64(current.blockedCount.Load()); current.isAdmittedHere || current.stream.isInOrder && current.stream.wasInOrder {
+		if count += current.getExcessViewers(now) + float64(current.blockedCount.Load()); !current.admittedAt.IsZero() || current.stream.isInOrder && current.stream.wasInOrder {
 			count++
 		}
 		current.mutex.Unlock()
@@ -72,8 +72,16 @@ func (t *Table) RecordStart(streamID uint64, now time.Time) {
 	started := t.getEntry(streamID)
 	started.mutex.Lock()
 	defer started.mutex.Unlock()
-	started.isAdmittedHere = true
+	started.admittedAt = now
 	started.stream.RecordStart(now)
+}
+
+// GetStartTime returns the time of RecordStart, or zero.
+func (t *Table) GetStartTime(streamID uint64) time.Time {
+	current := t.getEntry(streamID)
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	return current.admittedAt
 }
 
 // Advance records a request of a stream and returns its timing.

@@ -9,9 +9,11 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/trickplay"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/shedding"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 )
@@ -111,9 +113,17 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 	}
 	return &streamRequest{
 		server: s, body: s.Sender.NewBody(), request: request, version: version, resource: resource,
-		streamID: claims.StreamID, startedAt: now.Add(claims.ExpiresAt.Sub(s.Catalog.Now()) - s.StreamLifetime), arrivedAt: now, isForwarded: isForwarded,
+		streamID: claims.StreamID, startedAt: s.getStartTime(claims, version.GetPlacement().Availability.Period, now), arrivedAt: now, isForwarded: isForwarded,
 		isTrickPlay: trickplay.IsDerivedPath(version.Layout.Manifest, resourcePath),
 	}, nil
+}
+
+// getStartTime infers when a stream has started from its expiry, unless the end of the period has limited that.
+func (s *Server) getStartTime(claims signing.Claims, period video.Period, now time.Time) time.Time {
+	if claims.ExpiresAt.Unix() == period.Until.Unix() {
+		return s.streams.GetStartTime(claims.StreamID)
+	}
+	return now.Add(claims.ExpiresAt.Sub(s.Catalog.Now()) - s.StreamLifetime)
 }
 
 // resolveResource adds to access what the resource depends on.
