@@ -76,7 +76,10 @@ Sequential histories of one video are deterministic and 25 times cheaper. With a
 An expiry is recorded like a purge, and a primary that was down for a week expires versions as it starts. Replacing and destroying such a version would lose the target of a rollback.
 Telling the two apart needs a new stored format, so the merge withdraws the video, keeps its bytes and reports a conflict.
 
-Two cases remain. A takedown that changes nothing on the former primary leaves no trace there. And the availability of a record in the trash is not merged, because its generation must stay below the order of its delete.
+A takedown that changes nothing left no trace on the former primary, so a publish on the new one won. Recording all of them would turn a nightly job that repeats every period into a write for each video.
+A primary therefore records them only while a mirror's checkpoint is over 5 s old, which its gateways notice within 15 s of the link's failure.
+
+Hides, purges and restrictions of the availability now reach the trash too, so that an undelete does not end them.
 
 ## Found on real processes
 

@@ -204,7 +204,14 @@ func TestRolesAndVideosSurviveTheLossOfEitherCatalog(t *testing.T) {
 	ctx := t.Context()
 	primary.uploadPackage("kept")
 	replaced, deleted := primary.uploadPackage("replaced"), primary.uploadPackage("deleted")
+	trashed := primary.uploadPackage("trashed")
 	primary.requireCommand(standby.listMirrorArguments()...)
+	require.NoError(t, primary.client.DeleteVideo(ctx, trashed.ID))
+	primary.requireCommand(standby.listMirrorArguments()...)
+	must(primary.client.UndeleteVideo(ctx, trashed.ID, ""))
+	must(primary.client.WithdrawVideo(ctx, trashed.ID))
+	must(primary.client.HideFiles(ctx, trashed.ID, []string{"a.jpg"}))
+	require.NoError(t, primary.client.DeleteVideo(ctx, trashed.ID))
 	paths := primary.startStream(replaced.PlaybackPath)
 	primary.uploadPackage("replaced")
 	must(primary.client.HideFiles(ctx, "kept", []string{"a.jpg"}))
@@ -224,6 +231,12 @@ func TestRolesAndVideosSurviveTheLossOfEitherCatalog(t *testing.T) {
 	require.Contains(t, primary.requireCommand(standby.listMirrorArguments()...), "all videos are compared")
 	require.Equal(t, primary.listSettings(t), standby.listSettings(t))
 	require.Equal(t, http.StatusNotFound, standby.getStatus(deleted.PlaybackPath))
+
+	standby.requireCommand("site", "promote")
+	must(standby.client.UndeleteVideo(ctx, trashed.ID, ""))
+	settings := standby.listSettings(t)[trashed.ID]
+	require.True(t, settings.IsWithdrawn, "the rebuilt trash lacks a takedown that has followed the standby's delete")
+	require.Equal(t, []string{"a.jpg"}, settings.HiddenFiles)
 }
 
 func TestTargetWithVideosIsOnlyTakenOverOnRequest(t *testing.T) {

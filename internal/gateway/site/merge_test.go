@@ -89,6 +89,7 @@ func (s *simulation) runHistory(history string) {
 			s.promoteStandby()
 			partition.former, partition.promoted = s.primary, s.standby
 		case "former":
+			require.NoError(s, s.primary.Refresh(s.Context()))
 			partition.write(s.primary, s.ids[0], kind)
 		case "promoted":
 			partition.write(s.standby, s.ids[0], kind)
@@ -148,7 +149,7 @@ func TestSeededHistoriesOfOneVideo(t *testing.T) {
 }
 
 func TestUndeleteAfterAFailbackKeepsTakedowns(t *testing.T) {
-	for _, takedown := range []string{"former hide", "former upload, former purge"} {
+	for _, takedown := range []string{"former hide", "former withdraw", "former withdraw, former delete", "former upload, former purge"} {
 		t.Run(takedown, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newSimulation(t, 0, videoIDs[:1])
@@ -159,6 +160,15 @@ func TestUndeleteAfterAFailbackKeepsTakedowns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFailbackKeepsARepeatedTakedownOfTheFormerPrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, withdraw, wait, mirror, promote, promoted release, wait, former withdraw, failback")
+		require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "IsWithdrawn:true")
+	})
 }
 
 // The former primary's expiry of a version is recorded like a purge.

@@ -131,7 +131,11 @@ func (s *VideoState) newSnapshot() *videostate.Snapshot {
 				snapshot.Deleter = video.Actor{}
 			}
 		}
-		snapshot.Versions = append(snapshot.Versions, videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt})
+		listed := videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt}
+		if version.ExpiresAt.IsZero() || !version.Deletion.IsZero() {
+			listed.Availability = version.Availability
+		}
+		snapshot.Versions = append(snapshot.Versions, listed)
 	}
 	return snapshot
 }

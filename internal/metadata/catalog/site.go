@@ -160,9 +160,19 @@ func (s *shard) requireSite(ctx context.Context, check func(SiteState) error) (_
 	return kv.HasRevision(schema.SiteFenceKey, known.fenceRevision), check(known.SiteState)
 }
 
-// precedesPromotion reports whether this site was promoted after order. A takedown that finds nothing to change must then
-// be recorded, or a merge would take a publication on the former primary for the last write. It must run within runConfirmed.
+// SetSilentStandby tells a primary whether a standby is out of contact, and so may have been promoted.
+func (c *Catalog) SetSilentStandby(isSilent bool) {
+	for _, shard := range c.shards {
+		shard.hasSilentStandby.Store(isSilent)
+	}
+}
+
+// precedesPromotion reports whether either site may have been promoted after order. A takedown that finds nothing to change must
+// then be recorded, or a merge would take a publication on the other site for the last write. It must run within runConfirmed.
 func (s *shard) precedesPromotion(ctx context.Context, order uint64) (bool, error) {
+	if s.hasSilentStandby.Load() {
+		return true, nil
+	}
 	known, err := s.loadSite(ctx)
 	if err != nil {
 		return false, err

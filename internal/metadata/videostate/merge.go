@@ -148,6 +148,9 @@ func (m *merger) mergePatterns() {
 	m.merged.Versions = nil
 	for _, ours := range m.local.Versions {
 		theirs := m.former.FindVersion(ours.Version)
+		if ours.Availability = (video.Availability{}); theirs != nil && m.hasFormerWritten() {
+			ours.Availability = theirs.Availability
+		}
 		switch {
 		case m.former.HasRemoved(ours.Version) && (m.merged.Current == nil || m.local.Current == nil || m.local.Current.Version != ours.Version):
 			m.merged.Removed = append(slices.Clip(m.merged.Removed), ours.Version)

@@ -37,6 +37,8 @@ type SnapshotVersion struct {
 	PatternOrder int64         `cbor:"3,keyasint,omitempty"`
 	// FirstCreatedAt identifies its video among those that have had the ID.
 	FirstCreatedAt time.Time `cbor:"4,keyasint,omitzero"`
+	// Availability is that of its video if the version is current, or was so at a delete. Otherwise it is zero.
+	Availability video.Availability `cbor:"5,keyasint,omitzero"`
 }
 
 // FindVersion returns the sibling of version, or nil.
@@ -92,6 +94,7 @@ func (a Mirror) apply(t *transition) error {
 		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
 		return Delete{TrashRetention: a.RetainFor, Order: max(schema.EncodeTime(t.Now.Add(-maxDeleteAge)), a.Source.DeletionOrder)}.apply(t)
 	case source == nil:
+		a.restrictTrash(t)
 	case a.isCopyOf(t, source):
 		a.setCurrent(t, OperationUpload, *a.Copy, source)
 	case t.FindSibling(source.Version) != nil:
@@ -110,6 +113,24 @@ func (a Mirror) apply(t *transition) error {
 		return Adopt{Record: adopted, RetainFor: a.RetainFor}.apply(t)
 	}
 	return nil
+}
+
+// restrictTrash keeps an undelete from ending a restriction that the source has made since the local delete.
+// The record keeps its commit order, as with a change of its homes, so that it stays in the trash.
+func (a Mirror) restrictTrash(t *transition) {
+	for _, trashed := range t.Retained {
+		for _, version := range a.Source.Versions {
+			if trashed.Deletion.IsZero() || !t.IsTrashed(trashed) || !version.FirstCreatedAt.Equal(trashed.FirstCreatedAt) || !version.Availability.Restricts(trashed.Availability) {
+				continue
+			}
+			restricted := *trashed
+			restricted.Availability, restricted.Generation = trashed.Availability.Intersect(version.Availability), trashed.Generation+1
+			t.replaceRetained(restricted.Version, &restricted)
+			t.Markers, t.Homes = []video.Marker{NewRecordMarker(&restricted)}, restricted.Homes[:]
+			t.logChange(OperationAvailability, &restricted)
+			return
+		}
+	}
 }
 
 // isDeleted reports whether the source has recorded the delete of current's video, or has another video with the ID.
