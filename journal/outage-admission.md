@@ -65,6 +65,28 @@ Otherwise, a mass resume is a rise of the load, which the reserve is for. Lendin
 | The credit for early exits excludes the paused viewers | 0.37%, 0.04%, 0.04% |
 | **The loan falls to 0 as the rereading nears the buffer** | 0.01%, 0, 0 |
 
+## A pause that builds up slowly
+
+Departures at up to twice the usual rate count as exits. Simulated at the admission limit on slow disks, with one server paused, one seed:
+
+| Viewers who pause | Within | For | Stall ratio |
+| --- | --- | --- | --- |
+| 50% | 10 s | 200 s | 0 |
+| 30% | 10 s | 320 s | 0 |
+| 30% | 60 s | 120 s | 0.01% |
+| 30% | 180 s | 200 s | 0 |
+| 60% | 120 s | 150 s | **5.6%** |
+| All | 120 s | 150 s | **6.0%** |
+
+**Not built:** a reserve for all departures above a 15-minute average. An audience that leaves during an episode's credits sends the same requests, is far more common, and would be refused the next episode.
+
+## A CDN loses its cache
+
+Starts were refused beside idle disks after the refill. The streams that had reached the gateways during it counted as paused when they returned to the CDN, and reserved 13 of 11 spare reads a second.
+The rule for duplicates covers that, but applied only after 2 minutes of streams, and a CDN that hits shows none. Starts now count toward those minutes. Refusals fell from 571 to 299 of 850, all during the refill (one pair of runs).
+
+The disks still read the catalog 1.4 times. The probable cause is that neighbors' windows overlap, and the nodes' 1 MB keeps none for the next.
+
 ## Results
 
 Three seeds are being measured.
