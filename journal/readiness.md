@@ -45,4 +45,5 @@ A gateway that ran for 20 ms of every 2 s finished none of its requests, and eac
 - Clients repeat an aborted request on another connection to the same gateway, which costs another wake-up. A socket that has stopped listening refuses them without any.
 - In a slice of 20 ms on busy cores, the process used 7 ms of CPU time and completed about ten hand-overs between goroutines. Closing 50 idle connections took 12 s, because each `Close` waits for its reader. `shutdown` waits for nothing.
 - Readiness at first still waited for the comparison. `/readyz` then answered 200 for up to 22 s while every request was aborted.
+- Beside busy peers, a gateway with 7% of its CPU time took 13 s to become unready, and returned twice: they did not answer within the 100 ms that make one better. Against a starved gateway they now get 1 s, and starvation begins at delays of 200 ms instead of 500.
 - **Cost.** Uploads through a starved gateway end too. If all gateways starve together, each refuses connections until it has completed a comparison, about as long as one request would take. A gateway whose own load delays it is not starved, and neither is a sole one.

@@ -31,7 +31,7 @@ func (m *Monitor) compareWithPeers(ctx context.Context, own Condition, storage [
 	answers, isolation := make(chan *Condition, len(peers)), make(chan bool, 1)
 	for _, peer := range peers {
 		go func() {
-			condition, _ := m.ProbePeer(ctx, peer.Address, &ProbeRequest{NodeIDs: listIDs(storage)}) // It is nil after an error.
+			condition, _ := m.ProbePeer(ctx, peer.Address, &ProbeRequest{NodeIDs: listIDs(storage), IsStarved: m.isStarved.Load()}) // It is nil after an error.
 			answers <- condition
 		}()
 	}

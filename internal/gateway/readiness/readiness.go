@@ -65,7 +65,10 @@ type Config struct {
 }
 
 // ProbeRequest names the storage nodes that the caller has probed, so that a dead node counts for both.
-type ProbeRequest struct{ NodeIDs []video.NodeID }
+type ProbeRequest struct {
+	NodeIDs   []video.NodeID
+	IsStarved bool
+}
 
 // Condition is the result of one probe.
 type Condition struct{ IsReady, HasStorage, HasMetadata bool }
@@ -78,10 +81,10 @@ func (c Condition) isBetterThan(other Condition) bool {
 // Monitor is safe for concurrent use.
 type Monitor struct {
 	Config
-	isReady     atomic.Bool
-	lateAt      atomic.Pointer[time.Time] // when a probe was last overdue by maxPeerDelay
-	isStarved   atomic.Bool
-	extendSleep func(time.Duration) time.Duration // nil except in tests
+	isReady                     atomic.Bool
+	lateAt                      atomic.Pointer[time.Time] // when a probe was last overdue by maxPeerDelay
+	isStarved, isLastWakeupLate atomic.Bool
+	extendSleep                 func(time.Duration) time.Duration // nil except in tests
 
 	mutex                      sync.Mutex // guards the following fields, and orders the calls of OnChange
 	probedFault, reportedFault Fault
@@ -90,8 +93,12 @@ type Monitor struct {
 
 // ServeProbe answers another gateway that has a fault.
 func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condition, error) {
-	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxPeerDelay))
-	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !m.isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil
+	maxDelay, isLate := maxPeerDelay, m.isLate
+	if request.IsStarved {
+		maxDelay, isLate = maxDelayForStarved, m.isLastWakeupLate.Load
+	}
+	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxDelay))
+	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil
 }
 
 // Run begins when the gateway is ready, and lasts until ctx ends. A gateway without a fault calls no other.

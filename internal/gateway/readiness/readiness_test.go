@@ -130,7 +130,7 @@ func (s *site) requireResultsAfter(t *testing.T, delay time.Duration, expected .
 func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 	for own, expected := range map[fault]Fault{
 		cutOff: FaultIsolated, {roundTrip: 800 * time.Millisecond}: FaultStorage, {lacksStorage: true}: FaultStorage, {lacksMetadata: true}: FaultMetadata,
-		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultStorage, {throttlePeriod: 2 * time.Second}: FaultCPU,
+		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultCPU, {throttlePeriod: 2 * time.Second}: FaultCPU,
 		{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}: FaultCPU, {throttlePeriod: 2 * time.Second, roundTrip: 4 * time.Second}: FaultCPU,
 	} {
 		runSite(t, 3, func(t *testing.T, s *site) {
@@ -147,7 +147,7 @@ func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 
 func TestSharedFaultMakesNoGatewayUnready(t *testing.T) {
 	for _, shared := range []fault{{lacksStorage: true}, {lacksMetadata: true}, {lacksStorage: true, lacksMetadata: true}, {lacksZone: true},
-		{roundTrip: 1500 * time.Millisecond}, {throttlePeriod: 100 * time.Millisecond}, {throttlePeriod: time.Second},
+		{roundTrip: 1500 * time.Millisecond}, {throttlePeriod: 100 * time.Millisecond}, {throttlePeriod: 300 * time.Millisecond}, {throttlePeriod: time.Second},
 		{throttlePeriod: time.Second, roundTrip: time.Second, isOverloaded: true}} {
 		for gatewayCount := 1; gatewayCount <= 4; gatewayCount++ {
 			t.Run(fmt.Sprintf("%+v/%d", shared, gatewayCount), func(t *testing.T) {
@@ -224,5 +224,16 @@ func TestSinglePauseIsNoStarvation(t *testing.T) {
 		s.setFaults(fault{roundTrip: 50 * time.Millisecond})
 		time.Sleep(2 * time.Minute)
 		require.NotContains(t, s.wasEverUnready, true)
+	})
+}
+
+func TestStarvedGatewayIsUnreadyBesideBusyOnes(t *testing.T) {
+	busy := fault{throttlePeriod: 100 * time.Millisecond, roundTrip: 200 * time.Millisecond}
+	runSite(t, 3, func(t *testing.T, s *site) {
+		s.setFaults(fault{throttlePeriod: 300 * time.Millisecond, roundTrip: 300 * time.Millisecond}, busy, busy)
+		s.requireResultsAfter(t, 5*time.Second, FaultCPU, "", "")
+		for range 60 {
+			s.requireResultsAfter(t, time.Second, FaultCPU, "", "")
+		}
 	})
 }

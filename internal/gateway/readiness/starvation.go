@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	// A process is starved from minLateWakeups consecutive wake-ups that are late by maxWakeupDelay. A request needs at
-	// least four wake-ups, so none meets the limit of a start.
-	minLateWakeups, maxWakeupDelay = 2, 500 * time.Millisecond
-	wakeupInterval                 = 50 * time.Millisecond
+	// A process is starved once all its wake-ups have been late by maxWakeupDelay for minStarvedDuration. That
+	// time begins after the first, which may end a pause.
+	wakeupInterval, maxWakeupDelay, minStarvedDuration = 50 * time.Millisecond, 200 * time.Millisecond, 1500 * time.Millisecond
+	// maxDelayForStarved replaces maxPeerDelay in a comparison with a starved process, because a busy peer is still far better.
+	maxDelayForStarved = time.Second
 	// A wake-up counts only if the process has used under maxStarvedShare of one processor meanwhile. An overloaded one still serves.
 	maxStarvedShare = 0.1
 )
@@ -17,7 +18,7 @@ const (
 // monitorWakeups sets isStarved until ctx ends, except on a sole gateway. It is separate from the
 // probes, because each wait for another goroutine can take a starved process seconds.
 func (m *Monitor) monitorWakeups(ctx context.Context) {
-	for lateCount := 0; ; {
+	for firstLateAt := time.Now(); ; {
 		sleptAt, cpuTime := time.Now(), m.GetCPUTime()
 		select {
 		case <-ctx.Done():
@@ -25,9 +26,11 @@ func (m *Monitor) monitorWakeups(ctx context.Context) {
 		case <-m.after(wakeupInterval):
 		}
 		elapsed := time.Since(sleptAt)
-		if lateCount++; elapsed < wakeupInterval+maxWakeupDelay || (m.GetCPUTime()-cpuTime).Seconds() >= maxStarvedShare*elapsed.Seconds() {
-			lateCount = 0
+		isLate := elapsed >= wakeupInterval+maxWakeupDelay && (m.GetCPUTime()-cpuTime).Seconds() < maxStarvedShare*elapsed.Seconds()
+		if wasLate := m.isLastWakeupLate.Swap(isLate); !wasLate {
+			firstLateAt = time.Now()
 		}
-		m.publishResult(ctx, func() { m.isStarved.Store(lateCount >= minLateWakeups && len(m.drawPeers()) > 0) })
+		isStarved := isLate && time.Since(firstLateAt) >= minStarvedDuration && len(m.drawPeers()) > 0
+		m.publishResult(ctx, func() { m.isStarved.Store(isStarved) })
 	}
 }
