@@ -93,6 +93,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [resumable-uploads](resumable-uploads.md): tus with a durable last byte.
 - [s3-import](s3-import.md): Importing a bucket.
 - [import-plan](import-plan.md): Plans, origins, and refusing ambiguous titles.
+- [migration-speed](migration-speed.md): What an import costs, and dividing it among workers.
 - [replaced-versions](replaced-versions.md): How long a replaced version is kept.
 - [accidental-replacement](accidental-replacement.md): Conditional writes and rollback.
 - [trash](trash.md): The trash, and the state machine of a video.
