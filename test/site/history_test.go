@@ -24,6 +24,7 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -214,11 +215,28 @@ func (c *videoClient) viewResources(viewed *site, maxAge time.Duration) {
 	}
 }
 
+// exchangeMember replaces a metadata member by a new one while the cluster serves, and then reverses that.
+func (s *site) exchangeMember() {
+	replaced, address := s.GetProcess("metadata-1"), fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(s.t))
+	joiner := &localcluster.Process{Role: cluster.RoleMetadata, Name: fmt.Sprint("joiner-", rand.Uint32()), Address: address, DataDirectory: s.t.TempDir()}
+	joiner.Arguments = []string{s.Config.Executable, "metadata", "--join", "--name", joiner.Name, "--credentials", s.CredentialsDirectory, "--listen", address, "--data-dir", joiner.DataDirectory}
+	s.Processes = append(s.Processes, joiner)
+	require.NoError(s.t, s.Restart(joiner.Name))
+	for _, pair := range [][2]*localcluster.Process{{joiner, replaced}, {replaced, joiner}} {
+		s.waitUntil(func(t *assert.CollectT) { // It is refused until the new member answers.
+			output, err := s.RunCatalogCommand(s.t, "members", "--add", pair[0].Name+"="+pair[0].Address, "--remove", pair[1].Name)
+			require.NoError(t, err, output)
+		})
+	}
+	s.Kill(joiner.Name)
+	s.Processes = s.Processes[:len(s.Processes)-1]
+}
+
 // injectFault returns once the fault has ended.
 func injectFault(t *testing.T, random *rand.Rand, primary, standby *site, restartMirror func()) {
 	faulty, duration := []*site{primary, standby}[random.IntN(2)], time.Duration(1000+random.IntN(7000))*time.Millisecond
 	names := faulty.ListNames([]cluster.Role{cluster.RoleGateway, cluster.RoleMetadata, cluster.RoleStorage}[random.IntN(3)])
-	name, kind := names[random.IntN(len(names))], strings.Fields("mirror mirror cut kill kill kill pause pause rebuild")[random.IntN(9)]
+	name, kind := names[random.IntN(len(names))], strings.Fields("mirror mirror cut kill kill kill pause pause rebuild members")[random.IntN(10)]
 	t.Logf("%s %s: %s of %s for %s", time.Now().Format(time.TimeOnly), kind, name, faulty.Gateways[0], duration)
 	switch kind {
 	case "mirror":
@@ -235,6 +253,8 @@ func injectFault(t *testing.T, random *rand.Rand, primary, standby *site, restar
 		require.NoError(t, faulty.Signal(name, syscall.SIGSTOP))
 		time.Sleep(duration)
 		require.NoError(t, faulty.Signal(name, syscall.SIGCONT))
+	case "members":
+		faulty.exchangeMember()
 	case "rebuild":
 		faulty.RestartAndWait(t, faulty.ReplaceCatalog(t, "")...)
 	}
