@@ -181,3 +181,25 @@ func testTakedownInMetadataOutage(t *testing.T, trashRetention string, expectedA
 		assert.Equal(t, expectedPlaybackStatus, informed.send(t, http.MethodHead, path, nil).status)
 	}
 }
+
+// The storage nodes report the delete, but not the undelete.
+func TestUndeletedStreamGetsNo404WithoutMetadata(t *testing.T) {
+	t.Parallel()
+	uninformed := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
+	informed := uninformed.selectGateway(1)
+	path := uninformed.startStream(t, informed.upload(t, "film", generateContent(1, segmentBytes)))[0]
+	uninformed.get(t, path).requireStatus(t, http.StatusOK)
+
+	require.NoError(t, informed.Signal("gateway-0", syscall.SIGSTOP))
+	informed.send(t, http.MethodDelete, "/v1/videos/film", nil).requireStatus(t, http.StatusNoContent)
+	informed.send(t, http.MethodPost, "/v1/videos/film/undelete", nil).requireStatus(t, http.StatusOK)
+	for _, name := range informed.ListNames(cluster.RoleMetadata) {
+		informed.Kill(name)
+	}
+	informed.Kill("gateway-1")
+	require.NoError(t, informed.Signal("gateway-0", syscall.SIGCONT))
+
+	for resumedAt := time.Now(); time.Since(resumedAt) < 7*time.Second; time.Sleep(pollInterval) {
+		require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, uninformed.get(t, path).status)
+	}
+}

@@ -40,6 +40,6 @@ type RemovalList struct {
 type Removal struct {
 	Reference     video.Reference
 	DeletionOrder uint64
-	// RestrictionOrder is that of a change of the ID's availability, which outdates the earlier lookups.
+	// RestrictionOrder is that of a move to the trash or a change of the ID's availability, which outdates the earlier lookups.
 	RestrictionOrder uint64 `cbor:",omitempty"`
 }

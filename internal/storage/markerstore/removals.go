@@ -38,7 +38,7 @@ type receivedRemoval struct {
 func isRemoval(marker *video.Marker) bool { return marker.IsDeleted || marker.Availability != nil }
 
 func newRemoval(marker *video.Marker) control.Removal {
-	if !marker.IsDeleted {
+	if !marker.IsDeleted || marker.IsTrash { // An undelete is not listed, so only a lookup tells whether a video is still in the trash.
 		return control.Removal{Reference: video.Reference{ID: marker.VideoID}, RestrictionOrder: marker.CommitOrder}
 	}
 	return control.Removal{Reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, DeletionOrder: marker.CommitOrder}
