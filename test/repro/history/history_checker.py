@@ -95,7 +95,7 @@ class Checker:
         for operation in self.operations:
             if operation["kind"] in ("source", "start", "file") and "version" in operation:
                 operation["digest"] = self.digests.get(operation["version"])
-            if operation["status"] != -1:
+            if operation["status"] != -1 and not (operation["kind"] == "put" and "is being rebuilt" in operation.get("detail", "")):  # Neither can take effect.
                 self.by_id[operation["id"]].append(operation)
 
     def add_violation(self, category, operation, detail=""):

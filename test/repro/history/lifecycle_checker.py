@@ -39,6 +39,8 @@ def apply_change(state: State, change: dict, request: dict) -> State | None:
     if operation == "undelete":
         is_possible = not current and trash and trash[-1].versions[-1] == version
         return State(trash[-1]._replace(undelete_count=trash[-1].undelete_count + 1), trash[:-1]) if is_possible else None
+    if operation == "delete" and not current and not version:  # After a rebuild, a node that it did not read may have a version.
+        return state
     if not current or current.versions[-1] != version:
         return None
     return State(None, trash + (current,)) if operation == "delete" else State(current.apply_action(request["action"]), trash)

@@ -1,8 +1,10 @@
 """Clients of the trash, availability periods and the change log. Each write carries its number in X-Forwarded-For, which the log keeps."""
-import itertools, json, time
+import contextlib, functools, itertools, json, math, threading, time
+from typing import Callable, Iterator
 from cluster_library import *
 from history_load import Load, Video, generate_content
 
+CLIENT_COUNT = 6
 PERIODS = {"available": {"from": "2001-01-01T00:00:00Z", "until": "2200-01-01T00:00:00Z"}, "scheduled": {"from": "2200-01-01T00:00:00Z"}, "expired": {"until": "2001-01-01T00:00:00Z"}}
 
 
@@ -10,7 +12,7 @@ class LifecycleLoad:
     def __init__(self, load: Load) -> None:
         self.load, self.random, self.request_numbers, self.streams = load, load.random, itertools.count(1), []
         self.videos = [self.create_video() for _ in range(3)]
-        self.cursor, self.changes = "", []
+        self.cursor, self.changes, self.slots, self.is_paused = "", [], threading.Semaphore(CLIENT_COUNT), False
 
     def create_video(self) -> Video:
         return Video(f"lifecycle-{next(self.load.counter):05}", "small")
@@ -96,8 +98,27 @@ class LifecycleLoad:
         time.sleep(0 if page["has_more"] else self.random.random() * 0.2)
         return not page["has_more"]
 
+    def run_unless_paused(self, function: Callable[[], object]) -> None:
+        wait_until(lambda: not self.is_paused, math.inf)
+        with self.slots:
+            function()
+
     def list_clients(self) -> list:
-        return [self.run_catalog_operation] * 5 + [self.request_segment] * 3 + [self.read_changes]
+        functions = [self.run_catalog_operation] * (CLIENT_COUNT - 1) + [self.read_changes]
+        return [functools.partial(self.run_unless_paused, function) for function in functions] + [self.request_segment] * 3
+
+    @contextlib.contextmanager
+    def restart_log(self) -> Iterator[None]:
+        """Pause the writes around a loss of the catalog, which would lose their entries. The old cursor must then get 410."""
+        self.is_paused = True
+        for _ in range(CLIENT_COUNT):
+            self.slots.acquire()
+        self.read_final_state()
+        yield
+        status = self.load.cluster.send_request("g0", "GET", f"/v1/changes?after={self.cursor}").status
+        check_condition(status == 410, f"a cursor from before the loss of the catalog got {status}, expected 410")
+        self.cursor, self.is_paused = "", False
+        self.slots.release(CLIENT_COUNT)
 
     def read_final_state(self) -> None:
         assert wait_until(self.read_changes, 60, 0), "the change log has no end after 60 s"

@@ -1,0 +1,63 @@
+# Checking the promises after the trash, the change log, S3 and starts without a majority
+
+A model that had written none of the code read it for ways to break the [guarantees](../docs/guarantees.md), aimed schedules at it, and checked recorded histories.
+All runs shared 16 cores with other work, at load averages of 100 to 800. The second site was checked separately.
+
+## What is promised, and what checks it
+
+| Promise | Check |
+| --- | --- |
+| P1 to P3; linearizable writes; takedowns within 10 s; purge events | The recorded history, `AllFeatures`, the model test, and the scripts of earlier bugs |
+| A delete can be undone with its availability, an erasure is final, and links never reach another video | The history, also with `CATALOG_LOSSES=2`, and the model test |
+| Outside its period or after a withdrawal, a start gets 403 at once, and a stream within 10 s | The history, with bounds that do not pass during the run |
+| The change log has each write once, in order, by its acknowledgement and not before it is visible. A rebuild expires its cursors | The history |
+| Every gateway returns an acknowledged S3 object, a commit changes no key, and the deletion of an entry takes the video down | The history, and `TestPausedGateway` |
+| Starts without a majority stay linearizable | The history with `MAJORITY_LOSS=1`, and with a gateway that reaches only a cut-off member |
+| Replicas give their space to uploads and repairs | The history with `FULL_DISKS=1`, and two scripts |
+| An export restores the bytes and the takedowns | Only read |
+| Delegated reads, assigned memory, alternates, the warm standby | No schedule of their own. The history verifies every byte through 3 gateways, and kills both controllers. |
+
+The change log makes its own check cheap. Each write carries its number in `X-Forwarded-For`, which the log keeps, so a replay gives every state of an ID, and no search for a linearization is needed.
+
+## Finds
+
+| Find | Shown by | Fix |
+| --- | --- | --- |
+| An acknowledged S3 object got `NoSuchKey`. The read had found no video, and then a log from which the first commit had released the objects. | Reading, then a paused gateway | Any log that shows another commit causes a second lookup. |
+| A video that was deleted between its commit and the release showed its objects as staged, and the next commit published them again. | The same | Whoever meets such a commit logs the release. The upload's intent is the evidence, for 10 minutes. |
+| A PUT's `If-None-Match` held again after another PUT and a DELETE. It made a video without a key, which S3 could not delete. | The same | The condition is on the order of the ID's last write. |
+| A gateway without metadata ended the streams of an undeleted video with 404. Storage nodes list the delete, but no undelete. | The history, then a paused gateway | A move to the trash only outdates the lookup, so the answer is 503. |
+| A hide was acknowledged while a gateway that is cut off with lost nodes could still prove the file public. | Reading and package tests; not run on processes | It waits as a delete does. |
+| A listing got 503 during an election, just after a partition of another member had healed. gRPC still reported the timed-out dial, which counted as a refused connection. | Round 21 of an old script, then 2 of 2 aimed runs | A timeout is no refusal. |
+| About one model schedule in 200 never ended: a wait for a mutex stops simulated time. | A long run | The expiry checks its quorum in the scan. |
+
+**Options for the second find.** A stored or removed record would prove a commit for 90 days instead of 10 minutes, but an operator can adopt a version that was never committed, and that would drop acknowledged objects.
+The intent errs the other way: at worst the objects stay staged.
+
+**A wrong first fix of the hide** gave it the whole range of a delete. A saved model schedule failed, because stopped drained nodes then blocked it. Hides now ignore nodes that know of their drain, and earlier removals.
+
+## Failures of the checker itself
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| A purge got 409 for a version that was not current | It was in the trash. | Accepted only for a version of a deleted video |
+| A replaced version had no purge event | With the trash, one `video_deleted` covers the ID. | Any such event after the upload counts. |
+| A video existed after the deletion of its entry | An overlapping commit came later, and published the remaining playlist. | The package has one playlist. |
+| A delete of an absent video was logged | After a rebuild it is recorded, because an unread node may have a version. | Accepted without a version |
+| The search for a linearization exceeded its limit | About 90 uploads of one ID had got 503 during a rebuild. | They must have no effect, which is stricter. |
+| A search omitted a video | It took 1.05 s, so it had probably reached its limit of 1 s. That run did not record `next_after`. | A search that ends before the ID is no read of it. |
+
+## Known wrong answers that stay
+
+| Bug | Why |
+| --- | --- |
+| `import_stores_rendition_of_paused_encoder` | A finished media playlist is a valid video, and ffmpeg's default output. Only refusing every fresh one would be exact. |
+| `counter_jump_drops_pictures` | The packets declare a loss, and only a decoder could refute it. |
+| `lost_quorum_starts_replaced_version` | No message reaches that gateway, so every upload would have to wait out its lease of 24 hours, just when the library must be stored again. A lease of minutes would end starts in every long outage. |
+
+## Leads
+
+- A batch of S3 writes whose commit is unconfirmed is stored again. If both take effect, a key can return to that value after another gateway's write, before the first PUT is answered. No history showed it.
+- A rollback, or an undelete of an earlier delete, restores a video without its S3 keys. An S3 delete of its entry then gets 204 and has no effect.
+- Under constant uploads of one ID, a change of its public files can conflict for 10 s. Its 503 then blames the metadata majority.
+- An S3 PUT that ends before its `Content-Length` stores nothing, but gets 500 if it is small.
