@@ -37,7 +37,7 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 	}, waitTimeout, pollInterval, "the gateways know each other")
 	// measureIncrease returns the increase of each counter of all gateways during action.
 	measureIncrease := func(action func()) map[string]int {
-		increase := map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": 0, "cache_misses_total": 0, "manifest_reads_total": 0}
+		increase := map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": 0, "cache_misses_total": 0, "manifest_reads_total": 0, "forwarding_fallbacks_total": 0}
 		for name := range increase {
 			increase[name] = -owner.sumCounter(t, name)
 		}
@@ -51,7 +51,7 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 	t.Run("no byte of a segment passes the owner", func(t *testing.T) {
 		content := generateContent(2, segmentCount*segmentBytes)
 		paths := owner.startStream(t, owner.upload(t, "pilot", content))
-		require.Equal(t, map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": len(content), "cache_misses_total": segmentCount, "manifest_reads_total": 0},
+		require.Equal(t, map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": len(content), "cache_misses_total": segmentCount, "manifest_reads_total": 0, "forwarding_fallbacks_total": 0},
 			measureIncrease(func() {
 				for index, segmentPath := range paths {
 					require.True(t, bytes.Equal(content[index*segmentBytes:][:segmentBytes], selectSender(index).get(t, segmentPath).body))
@@ -103,13 +103,18 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		readPath := func(senderIndex int, path string) { bodies.Store(path, selectSender(senderIndex).get(t, path).body) }
 		getAudioPath := func(videoPath string) string { return strings.Replace(videoPath, "/0/", "/1/", 1) }
 		third := len(videoPaths) / 3
+		// A sender that gets no answer from the owner in time reads the object itself.
+		requireOneReadEach := func(increase map[string]int) {
+			require.GreaterOrEqual(t, increase["cache_misses_total"], third, "%v", increase)
+			require.LessOrEqual(t, increase["cache_misses_total"], third+increase["forwarding_fallbacks_total"], "%v", increase)
+		}
 		increase := measureIncrease(func() {
 			for _, videoPath := range videoPaths[:third] {
 				readPath(0, videoPath)
 				readPath(1, getAudioPath(videoPath))
 			}
 		})
-		require.Equal(t, third, increase["cache_misses_total"])
+		requireOneReadEach(increase)
 		require.Less(t, increase["forwarded_bytes_total"], increase["delegated_bytes_total"]/5, "only the audio is relayed")
 		increase = measureIncrease(func() {
 			for _, videoPath := range videoPaths[third : 2*third] {
@@ -117,7 +122,7 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 				readPath(1, videoPath)
 			}
 		})
-		require.Equal(t, third, increase["cache_misses_total"])
+		requireOneReadEach(increase)
 		increase = measureIncrease(func() {
 			for _, videoPath := range videoPaths[2*third:] {
 				var group sync.WaitGroup
