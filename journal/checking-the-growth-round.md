@@ -28,6 +28,7 @@ The change log makes its own check cheap. Each write carries its number in `X-Fo
 | A PUT's `If-None-Match` held again after another PUT and a DELETE. It made a video without a key, which S3 could not delete. | The same | The condition is on the order of the ID's last write. |
 | A gateway without metadata ended the streams of an undeleted video with 404. Storage nodes list the delete, but no undelete. | The history, then a paused gateway | A move to the trash only outdates the lookup, so the answer is 503. |
 | A hide was acknowledged while a gateway that is cut off with lost nodes could still prove the file public. | Reading and package tests; not run on processes | It waits as a delete does. |
+| A delete during a rebuild lost its purge event in a second loss of the catalog. It had found the backup's version, so its event had the ID of one that was already delivered. | Model seed 30638, 5 of 5 runs | Its ID includes the order of the delete. |
 | A listing got 503 during an election, just after a partition of another member had healed. gRPC still reported the timed-out dial, which counted as a refused connection. | Round 21 of an old script, then 2 of 2 aimed runs | A timeout is no refusal. |
 | About one model schedule in 200 never ended: a wait for a mutex stops simulated time. | A long run | The expiry checks its quorum in the scan. |
 

@@ -20,18 +20,21 @@ func (a Delete) apply(t *transition) error {
 	if t.logChange(OperationDelete, t.Current); a.TrashRetention > 0 {
 		a.moveToTrash(t, order)
 	} else {
-		eraseVideo(t, order)
+		a.eraseVideo(t, order)
 	}
 	t.Replaced, t.Current = t.Current, nil
 	return nil
 }
 
-func eraseVideo(t *transition, order uint64) {
+func (a Delete) eraseVideo(t *transition, order uint64) {
 	marker := NewDeletionMarker(t.ID, order, false)
 	if erased := t.Current; erased != nil {
 		order = max(erased.GetCommitOrder(), order) // No version's CreatedAt exceeds the commit order of the current one.
-		marker = t.removeVersion(erased)
-		marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = order, true, t.newNotice(EventVideoDeleted, erased, 0)
+		var noticeOrder uint64
+		if marker = t.removeVersion(erased); a.IsStateOutdated { // The event of an earlier delete of this version does not cover the later ones.
+			noticeOrder = order
+		}
+		marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = order, true, t.newNotice(EventVideoDeleted, erased, noticeOrder)
 	}
 	t.Deletions, t.Markers = schema.Deletions{ErasureOrder: order}, []video.Marker{marker}
 }
