@@ -154,6 +154,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [ci-speed](ci-speed.md): CI as concurrent jobs, and stored data instead of old executables.
 - [checking-read-replicas](checking-read-replicas.md): The independent check of read replicas, forwarding and the new rebuild.
 - [checking-takedowns-and-open-files](checking-takedowns-and-open-files.md): The check of their fixes, of open files, and at the admission limit.
+- [checking-the-growth-round](checking-the-growth-round.md): The check of the trash, availability, the change log and the S3 endpoint.
 - [model-test](model-test.md): A model-based test of recovery, and what it found.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
