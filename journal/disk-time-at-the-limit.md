@@ -32,3 +32,37 @@ The median start took 0.10 s in `library`, and the slowest 1% over 0.54 s, which
 - **Most rows are within twice their limit, and have no tail.** The busiest of equal disks is 2 points above the mean, because reads choose between alternates.
 - **Admission leaves little idle,** except with flash. Its reserve is covered by the viewers who finish, and by their buffers.
 - **Clips are bound by operations:** 1.02 for each played segment, or 9 for each start. By the gateways' counts, one is the manifest, and about four read fragments, for the 9% of the objects that have no replica.
+
+## Idle disks beside flash: two errors of the forecast
+
+A log of admission's terms showed both. Flash and memory served 63% of the objects but 39% of the bytes, because they prefer audio.
+
+| Term | Was | Error | Is |
+| --- | --- | --- | --- |
+| Load that a paused server's reads add, over their present load | 3.1 | Each lost hit cost as much as a miss read from fragments. Most are small, or have an alternate. | 1.35 |
+| Growth of the operations once viewers disperse | 1.8 to 2.0 | Every request was to need window memory, although hits need none. | 1.0 |
+
+| `capacity-flash`, seed 9401 | Offered | Admitted for each disk | Busy |
+| --- | --- | --- | --- |
+| Before, two runs | 280 | 244.7; 250.0 | 0.81; 0.80 |
+| With both corrections, and a tenth less flash (see below) | 285 | **278.6** | 0.95 |
+
+They were not run separately. By the logged terms, the first raises the limit by 7%, and the second by 6 to 11%. Neither acts without assigned caches.
+With twice the arrivals at 240 and a server paused for 3 minutes, 267 viewers played for each disk and none stalled. That trial's cores were saturated, with a scheduling lag of 64 ms.
+
+## The largest waste: bytes that players discard
+
+A patched controller deferred buffers over 30 s whenever the disks were over 70% busy. `capacity-memory` at 204 viewers, once each:
+
+| Deferral | Discarded | Disk time | Admission usage | p99 segment |
+| --- | --- | --- | --- | --- |
+| Under overload only | 2.8 ms | 18.6 ms | 0.94 | 1.0 s |
+| Whenever busy | 2.2 ms | 17.8 ms | 0.94 | 3.2 s |
+
+**It saves 4% of the disk time and admits nobody more.** Admission counts on the buffers that deferral takes away. By its model, hls.js also cannot climb while its segments arrive at 1.25 times their bitrate. It was not kept.
+
+## The audit of memory failed: the benchmark was wrong
+
+Nodes never exceeded their cap. The benchmark gives its sample less memory than a real server has, and then weights what the controller assigned. That came to 22.9 to 26.2 GB, where 20.9 are assignable.
+In one trial the sample's bytes were 2.5% *below* the conversion's, and the library's 13% above: the controller had chosen 0.5 GB of videos with under 2,048 views instead of more popular ones, and those weigh up to several hundred times.
+The conversion is the best choice under its own model, so deviations can hardly lower the weight. It now aims at 85% of the library's memory and flash. The audit's limits are unchanged.
