@@ -84,6 +84,7 @@ type Monitor struct {
 	isReady                     atomic.Bool
 	lateAt                      atomic.Pointer[time.Time] // when a probe was last overdue by maxPeerDelay
 	isStarved, isLastWakeupLate atomic.Bool
+	sleptAt                     atomic.Pointer[time.Time]         // when the present sleep of monitorWakeups began
 	extendSleep                 func(time.Duration) time.Duration // nil except in tests
 
 	mutex                      sync.Mutex // guards the following fields, and orders the calls of OnChange
@@ -93,9 +94,9 @@ type Monitor struct {
 
 // ServeProbe answers another gateway that has a fault.
 func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condition, error) {
-	maxDelay, isLate := maxPeerDelay, m.isLate
+	maxDelay, isLate := maxPeerDelay, func() bool { return m.isWakeupOverdue(maxPeerDelay) || m.isLate() }
 	if request.IsStarved {
-		maxDelay, isLate = maxDelayForStarved, m.isLastWakeupLate.Load
+		maxDelay, isLate = maxDelayForStarved, func() bool { return m.isWakeupOverdue(maxWakeupDelay) || m.isLastWakeupLate.Load() }
 	}
 	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxDelay))
 	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil

@@ -20,12 +20,16 @@ const (
 func (m *Monitor) monitorWakeups(ctx context.Context) {
 	for firstLateAt := time.Now(); ; {
 		sleptAt, cpuTime := time.Now(), m.GetCPUTime()
+		m.sleptAt.Store(&sleptAt)
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.after(wakeupInterval):
 		}
 		elapsed := time.Since(sleptAt)
+		if elapsed > wakeupInterval+maxPeerDelay {
+			m.lateAt.Store(new(time.Now()))
+		}
 		isLate := elapsed >= wakeupInterval+maxWakeupDelay && (m.GetCPUTime()-cpuTime).Seconds() < maxStarvedShare*elapsed.Seconds()
 		if wasLate := m.isLastWakeupLate.Swap(isLate); !wasLate {
 			firstLateAt = time.Now()
@@ -33,4 +37,10 @@ func (m *Monitor) monitorWakeups(ctx context.Context) {
 		isStarved := isLate && time.Since(firstLateAt) >= minStarvedDuration && len(m.drawPeers()) > 0
 		m.publishResult(ctx, func() { m.isStarved.Store(isStarved) })
 	}
+}
+
+// isWakeupOverdue covers a delay that has ended before monitorWakeups has run again. Call it before reading what that records.
+func (m *Monitor) isWakeupOverdue(maxDelay time.Duration) bool {
+	sleptAt := m.sleptAt.Load()
+	return sleptAt != nil && time.Since(*sleptAt) > wakeupInterval+maxDelay
 }
