@@ -28,16 +28,9 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 	owner := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: gatewayCount, CacheBytes: 16 << 20})
 	// The senders alternate, so that neither adopts a stream.
 	selectSender := func(requestIndex int) harness { return owner.selectGateway(1 + requestIndex%2) }
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		paths := owner.startStream(t, owner.upload(t, "probe", generateContent(1, 10)))
-		for index := range 2 {
-			selectSender(index).readSegments(t, paths)
-			require.Positive(t, selectSender(index).readCounter(t, "delegated_bytes_total"))
-		}
-	}, waitTimeout, pollInterval, "the gateways know each other")
 	// measureIncrease returns the increase of each counter of all gateways during action.
-	measureIncrease := func(action func()) map[string]int {
-		increase := map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": 0, "cache_misses_total": 0, "manifest_reads_total": 0, "forwarding_fallbacks_total": 0}
+	measureIncrease := func(t require.TestingT, action func()) map[string]int {
+		increase := map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": 0, "cache_misses_total": 0, "manifest_reads_total": 0}
 		for name := range increase {
 			increase[name] = -owner.sumCounter(t, name)
 		}
@@ -48,16 +41,16 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		return increase
 	}
 
-	t.Run("no byte of a segment passes the owner", func(t *testing.T) {
+	owner.runForwardingCheck(t, "no byte of a segment passes the owner", func(t require.TestingT) {
 		content := generateContent(2, segmentCount*segmentBytes)
 		paths := owner.startStream(t, owner.upload(t, "pilot", content))
-		require.Equal(t, map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": len(content), "cache_misses_total": segmentCount, "manifest_reads_total": 0, "forwarding_fallbacks_total": 0},
-			measureIncrease(func() {
+		require.Equal(t, map[string]int{"forwarded_bytes_total": 0, "delegated_bytes_total": len(content), "cache_misses_total": segmentCount, "manifest_reads_total": 0},
+			measureIncrease(t, func() {
 				for index, segmentPath := range paths {
 					require.True(t, bytes.Equal(content[index*segmentBytes:][:segmentBytes], selectSender(index).get(t, segmentPath).body))
 				}
 			}))
-		increase := measureIncrease(func() {
+		increase := measureIncrease(t, func() {
 			received := selectSender(0).get(t, paths[1], "Range", "bytes=7-").requireStatus(t, http.StatusPartialContent)
 			require.True(t, bytes.Equal(content[segmentBytes+7:2*segmentBytes], received.body))
 			require.Equal(t, fmt.Sprintf("bytes 7-%d/%d", segmentBytes-1, segmentBytes), received.header.Get("Content-Range"))
@@ -79,10 +72,10 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		require.Greater(t, owner.readCounter(t, "catalog_lookups_total"), lookupCount)
 	})
 
-	t.Run("a crowd shares the cache of the gateway that it reaches", func(t *testing.T) {
+	owner.runForwardingCheck(t, "a crowd shares the cache of the gateway that it reaches", func(t require.TestingT) {
 		content := generateContent(3, segmentBytes)
 		record := owner.upload(t, "premiere", content)
-		increase := measureIncrease(func() {
+		increase := measureIncrease(t, func() {
 			for range 10 {
 				require.True(t, bytes.Equal(content, selectSender(0).readSegments(t, owner.startStream(t, record))))
 			}
@@ -91,39 +84,34 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		require.Zero(t, increase["forwarded_bytes_total"])
 	})
 
-	t.Run("video and audio share one read in any order", func(t *testing.T) {
-		file := filepath.Join(t.TempDir(), "clip.mp4")
-		arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=96 -f lavfi -i sine=d=96 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
-		output, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		source, err := os.ReadFile(file)
-		require.NoError(t, err)
+	file := filepath.Join(t.TempDir(), "clip.mp4")
+	arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=96 -f lavfi -i sine=d=96 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
+	output, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	source, err := os.ReadFile(file)
+	require.NoError(t, err)
+	owner.runForwardingCheck(t, "video and audio share one read in any order", func(t require.TestingT) {
 		record := decodeBody[api.Video](t, owner.send(t, http.MethodPut, "/v1/videos/clip", source).requireStatus(t, http.StatusCreated))
 		videoPaths, bodies := owner.startStream(t, record), sync.Map{}
 		readPath := func(senderIndex int, path string) { bodies.Store(path, selectSender(senderIndex).get(t, path).body) }
 		getAudioPath := func(videoPath string) string { return strings.Replace(videoPath, "/0/", "/1/", 1) }
 		third := len(videoPaths) / 3
-		// A sender that gets no answer from the owner in time reads the object itself.
-		requireOneReadEach := func(increase map[string]int) {
-			require.GreaterOrEqual(t, increase["cache_misses_total"], third, "%v", increase)
-			require.LessOrEqual(t, increase["cache_misses_total"], third+increase["forwarding_fallbacks_total"], "%v", increase)
-		}
-		increase := measureIncrease(func() {
+		increase := measureIncrease(t, func() {
 			for _, videoPath := range videoPaths[:third] {
 				readPath(0, videoPath)
 				readPath(1, getAudioPath(videoPath))
 			}
 		})
-		requireOneReadEach(increase)
+		require.Equal(t, third, increase["cache_misses_total"])
 		require.Less(t, increase["forwarded_bytes_total"], increase["delegated_bytes_total"]/5, "only the audio is relayed")
-		increase = measureIncrease(func() {
+		increase = measureIncrease(t, func() {
 			for _, videoPath := range videoPaths[third : 2*third] {
 				readPath(0, getAudioPath(videoPath))
 				readPath(1, videoPath)
 			}
 		})
-		requireOneReadEach(increase)
-		increase = measureIncrease(func() {
+		require.Equal(t, third, increase["cache_misses_total"])
+		increase = measureIncrease(t, func() {
 			for _, videoPath := range videoPaths[2*third:] {
 				var group sync.WaitGroup
 				group.Go(func() { readPath(1, getAudioPath(videoPath)+"?CMCD=bl%3D20000") })

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,12 +17,49 @@ import (
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
+// failureRecorder collects the failures of one attempt.
+type failureRecorder struct {
+	mutex    sync.Mutex
+	failures []string
+}
+
+func (r *failureRecorder) Errorf(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failures = append(r.failures, fmt.Sprintf(format, arguments...))
+}
+
+func (r *failureRecorder) FailNow() { runtime.Goexit() }
+
+// runForwardingCheck runs a subtest on three gateways. On saturated cores, a sender may take the owner for silent and
+// answer a request itself, which changes exact counts. Only then does a failed check get up to two more attempts.
+func (h harness) runForwardingCheck(t *testing.T, name string, check func(require.TestingT)) {
+	t.Run(name, func(t *testing.T) {
+		for attempt := 1; ; attempt++ {
+			require.EventuallyWithT(t, func(t *assert.CollectT) {
+				paths, previous := h.startStream(t, h.upload(t, "probe", generateContent(1, 10))), h.sumCounter(t, "delegated_bytes_total")
+				h.selectGateway(1).readSegments(t, paths)
+				h.selectGateway(2).readSegments(t, paths)
+				require.Equal(t, previous+20, h.sumCounter(t, "delegated_bytes_total"))
+			}, waitTimeout, pollInterval, "the gateways know each other")
+			recorder, fallbackCount := &failureRecorder{}, h.sumCounter(t, "forwarding_fallbacks_total")
+			var group sync.WaitGroup
+			group.Go(func() { check(recorder) })
+			if group.Wait(); len(recorder.failures) == 0 || attempt == 3 || h.sumCounter(t, "forwarding_fallbacks_total") == fallbackCount {
+				require.Empty(t, recorder.failures, "attempt %d", attempt)
+				return
+			}
+			t.Log("repeated after a fallback:", recorder.failures)
+		}
+	})
+}
+
 func TestStreamOwners(t *testing.T) {
 	t.Parallel()
 	const segmentCount, gatewayCount = 60, 3
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: gatewayCount, CacheBytes: 16 << 20})
 	content := generateContent(2, segmentCount*segmentBytes)
-	playThrough := func(t *testing.T, paths []string, gateways ...int) {
+	playThrough := func(t require.TestingT, paths []string, gateways ...int) {
 		var played []byte
 		for index, segmentPath := range paths {
 			gateway := h.selectGateway(gateways[index%len(gateways)])
@@ -29,30 +68,13 @@ func TestStreamOwners(t *testing.T) {
 		}
 		require.True(t, bytes.Equal(content, played))
 	}
-	waitForForwarding := func(t *testing.T) {
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			paths, previous := h.startStream(t, h.upload(t, "probe", content[:10])), h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total")
-			h.selectGateway(1).readSegments(t, paths)
-			h.selectGateway(2).readSegments(t, paths)
-			require.Equal(t, previous+20, h.sumCounter(t, "forwarded_bytes_total")+h.sumCounter(t, "delegated_bytes_total"))
-		}, waitTimeout, pollInterval, "the gateways know each other")
-	}
-	waitForForwarding(t)
 
-	t.Run("one gateway opens the version", func(t *testing.T) {
-		// A gateway also opens it if the owner needs over 700 ms for an authorization, as on saturated cores.
-		for attempt := range 3 {
-			record, fallbackCount := h.upload(t, fmt.Sprint("pilot-", attempt), content), h.sumCounter(t, "forwarding_fallbacks_total")
-			lookupCount, manifestCount := h.sumCounter(t, "catalog_lookups_total"), h.sumCounter(t, "manifest_reads_total")
-			playThrough(t, h.startStream(t, record), 0, 1, 2)
-			if h.sumCounter(t, "forwarding_fallbacks_total") == fallbackCount {
-				require.Equal(t, lookupCount+1, h.sumCounter(t, "catalog_lookups_total"))
-				require.Equal(t, manifestCount+1, h.sumCounter(t, "manifest_reads_total"))
-				return
-			}
-			waitForForwarding(t)
-		}
-		t.Fatal("a relayed request failed in every attempt")
+	h.runForwardingCheck(t, "one gateway opens the version", func(t require.TestingT) {
+		record := h.upload(t, "pilot", content)
+		lookupCount, manifestCount := h.sumCounter(t, "catalog_lookups_total"), h.sumCounter(t, "manifest_reads_total")
+		playThrough(t, h.startStream(t, record), 0, 1, 2)
+		require.Equal(t, lookupCount+1, h.sumCounter(t, "catalog_lookups_total"))
+		require.Equal(t, manifestCount+1, h.sumCounter(t, "manifest_reads_total"))
 	})
 
 	t.Run("a relayed response equals the owner's", func(t *testing.T) {
