@@ -41,7 +41,7 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 	}
 	defer g.reader.Close()
 	g.nodeWatcher = &registry.NodeWatcher{}
-	g.outage.readiness = &readiness.Monitor{Config: readiness.Config{ListNodes: func() []cluster.Node { return nil }, HasMetadata: func(time.Duration) bool { return true }}}
+	g.outage.readiness = &readiness.Monitor{Config: readiness.Config{ListNodes: func() []cluster.Node { return nil }, HasMetadata: func(time.Duration) bool { return true }, GetCPUTime: getCPUTime}}
 	g.setNodes([]cluster.Node{{ID: 1, Role: cluster.RoleStorage, Address: transporttest.StartServer(t, credentials, idleStorage{})}})
 	require.False(t, g.node.Ready.Load())
 	ctx, cancel := context.WithCancel(t.Context())
