@@ -200,7 +200,9 @@ func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket, writ
 func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, home video.Copy) copyPresence {
 	// A retired node's files count, although its markers do not.
 	_, isUp := p.nodes.byID[home.Node]
-	if !isUp && !p.coverage.retired[home.Node].IsLost && (p.coverage.expected[home.Node] == "" || p.coverage.isRemoved[home.Node]) {
+	// A roster shows the removal only of the nodes up to its last one. A later one may have joined just before the loss.
+	isNew := p.coverage.lastNodeID > 0 && home.Node > p.coverage.lastNodeID && !p.coverage.retired.Contains(home.Node)
+	if !isUp && !isNew && !p.coverage.retired[home.Node].IsLost && (p.coverage.expected[home.Node] == "" || p.coverage.isRemoved[home.Node]) {
 		return copyAbsent
 	} else if _, hasFailed := p.hasFailed.Load(home.Node); hasFailed {
 		return copyUnreachable
