@@ -37,3 +37,7 @@ No video is deleted after the backup, because its markers would expire after 90 
 | The same | A pass during a fill dropped the waiting moves, and a node with over 80% of its share got no new ones. | A node remains a target until it has its share. |
 | `TestProxyEndsOnlyTruncatedResponsesOfAStoredVideo` | nginx's checks passed through a relay in the test process. When they time out, nginx must end the response. The first guess, a miss that was still being stored, was wrong. | Only the truncated response uses the relay, and nginx logs each cause. |
 | `TestBlockedPollOfOneShardDelaysNoPurgeEventOfAnother` | It blocked whichever poll read the clock first. | It blocks every call of one shard. |
+| `TestPullCopiesOrDecodes` | A pause of the test process for 0.4 s makes the source look silent, so the pending blocks are decoded. A slow disk does not. | The exact counts must hold in one of three attempts. |
+| `TestStreamOwners`, `TestViewersGatewayReadsTheBytes` | On saturated cores a sender took the owner for silent, and answered a request itself. | A check is repeated only if the counter of such fallbacks has risen. |
+
+The jobs of the packages and of the fault tests took 528 and 570 s, so each was split in two. `GOMAXPROCS=4` for the nodes saved no CPU time in two runs.
