@@ -50,3 +50,7 @@ Two gateways made all those refusals, for lack of CPU time. Wrong guess: that th
 
 - Until the killed gateway was ejected, the load generator retried each of its requests on the next one in the list. That doubled the load of one gateway that was already 70% busy. A load balancer spreads such retries, and the generator now does too.
 - Another gateway's VM lost a third of its CPU time to its host from 5 s before the controller was killed.
+
+## 600 servers
+
+Question: do the result and the faults' limits hold on the final code at the largest size that the remaining machine time allows, and what grows faster than the size?
