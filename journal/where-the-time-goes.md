@@ -51,6 +51,36 @@ Two gateways made all those refusals, for lack of CPU time. Wrong guess: that th
 - Until the killed gateway was ejected, the load generator retried each of its requests on the next one in the list. That doubled the load of one gateway that was already 70% busy. A load balancer spreads such retries, and the generator now does too.
 - Another gateway's VM lost a third of its CPU time to its host from 5 s before the controller was killed.
 
-## 600 servers
+## 600 servers, `6c0c4196`: failed
 
 Question: do the result and the faults' limits hold on the final code at the largest size that the remaining machine time allows, and what grows faster than the size?
+
+`library-limit-third.yaml` ran once, on 101 VMs with 414 cores: 50 storage machines of 3 cores, 33 gateways and 13 generators of 5, 3 members of 8 and 2 controllers of 5.
+The machine time sufficed only for its first 300 s, so the surge did not run. The replicas took 55% of the library's bytes after the set-up, and 44% at the end.
+
+| Phase | Measured | Limit, counted as above | Half; 90%; last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Upload 24,001 videos | 67 s | 45 s, by the storage machines | 60; 62; 66 s | Storage: 49% computing, 23% sending, 4% on disk, 22% idle. Members: 30, 20, 7 and 42%. | The same work on busier machines, which were 16% idle |
+| Build 190,000 replicas | 289 s | 160 s, by the storage machines | 217; 225; 286 s | Storage: 44, 27, 2 and 21%. Members: 36, 16, 9 and 36%. | Not established. The count had stopped rising after 223 s, and only corrections followed. |
+| Play through the faults | 191 viewers for each disk at the end, of 194 offered | About 420, by the bandwidth for the played bytes that no cache held | Disks 80; 86; 98% busy. Admitted start 0.36 s, slowest 1% 2.1 s. Seek 0.20 and 1.5 s. Segment 0.12 and 1.3 s. | Disks: 62% transferring, 18% positioning, 3% background, 17% idle. Gateways: 37% computing, 28% sending, 3% steal, 31% idle. | **Slower machines:** see below. |
+
+| Window | Viewers | p99 start of the admitted, s | Refused | Stalled |
+| --- | --- | --- | --- | --- |
+| Paused server | 102,000 | 1.8 | 1.7% | 0 |
+| Power loss of 12 servers, for 40 s | 104,800 | 1.9 | 0.8% | 0 |
+| Killed gateway | 107,200 | 2.3 | 4.5% | 18 |
+| Killed controller | 109,200 | 4.4 | 5.8% | 40 |
+| Restarted zone of 36 servers | 112,200 | 2.3 | 2.1% | 218 |
+| Killed metadata leader | 114,300 | 1.9 | 0.2% | 0 |
+
+Every window but the last failed its limit on starts. All 10.6 million segments were correct, and the stall ratio was 0.001%. The generators' scheduling lag had a p99 of 11 ms.
+
+**8 of the 33 gateways made all 5,100 refusals,** and health named their CPU time. They needed 0.85 to 1.53 ms of CPU time for a request, and the fastest VMs 0.65. The worst also lost 22% of its time to its host.
+They were 13 to 32% idle on average, and the others 23 to 42%. The fleet's admission was at most 93% used. Wrong guess: that the sizing of the 225 servers, 5 cores for 3,600 viewers, left enough margin for the slowest of 33 VMs.
+
+So the three runs on many machines failed in one way. Every gateway gets an equal share of the requests, and the slowest refuses starts that the others could take. The disks and the control plane were not the limit: the controllers were 77% idle, and the members 55%.
+
+What stands in the way:
+
+- A gateway cannot pass work to a faster one. Readiness only ejects it completely, which happened 27 times for a few seconds. A weight that it reports to the balancer, and that its peers use when they choose owners, was not built.
+- A request costs about 0.8 ms, and 0.6 ms more in these tunnels, because it takes three exchanges between processes. In a profile on one machine, system calls took 23% of that, the CBOR of read orders 12%, and the scheduler 7%. Relaying audio instead of delegating it would remove half of the orders. It was not tried.

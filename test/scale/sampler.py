@@ -1,5 +1,6 @@
 """Samples where the time of one machine and its nodes goes. time_table.py evaluates the samples."""
 import collections
+import http.client
 import os
 import pathlib
 import re
@@ -35,7 +36,7 @@ def sample_node(role: str, process_id: int | None, metrics_port: int) -> dict[st
             "descriptors": len(os.listdir(process / "fd")),
             **(read_metrics(role, metrics_port) if role in METRIC_PATTERNS else {}),
         }
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return None
 
 

@@ -58,7 +58,7 @@ class Machine:
         rates = {state: usage.compute_rate(state) for state in self.usage.samples[0]}
         node_rate = sum(node.select(start, end).compute_rate("cpu_seconds") for node in self.nodes.values())
         waits = {"iowait": rates["iowait"], "steal": rates["steal"], "idle": rates["idle"]}
-        total = sum(rates.values())
+        total = sum(rates.values()) or 1  # A machine whose recording has ended has no samples.
         return {name: rate / total for name, rate in {"nodes": node_rate, "other processes": total - sum(waits.values()) - node_rate, **waits}.items()}
 
 
