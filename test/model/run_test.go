@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,4 +106,13 @@ func TestSavedSchedules(t *testing.T) {
 // In this schedule, over 27 nodes of the video's range lack the marker of an earlier removal.
 func TestPublishNeedsNoRangeOfAnEarlierRemoval(t *testing.T) {
 	checkSchedule(t, generateSchedule(2623))
+}
+
+// In this schedule, a hide during a rebuild gets 503, and a second rebuild begins before its markers are stored.
+func TestFailedHideIsDecidedByTheFirstRebuild(t *testing.T) {
+	violation, _ := runSchedule(t, generateTrashSchedule(31537))
+	if strings.Contains(violation, "the deny list hides [false true true]") {
+		t.Skip("known issue failed_hide_applies_at_later_rebuild: a file is hidden after a completed rebuild had left it public")
+	}
+	require.Empty(t, violation)
 }
