@@ -111,16 +111,22 @@ func (l *Listener) takeExcessConnection() (excess net.Conn, hasRoom bool) {
 	return excess, hasRoom
 }
 
-// ShutDownConnections ends all connections. Unlike Close, it waits for no other goroutine.
+// ShutDownConnections ends all connections in the background. On a starved process, a single goroutine
+// would be preempted after a few, and then wait behind the handlers that those have woken.
 func (l *Listener) ShutDownConnections() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for connection := range l.connections {
-		if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-			connection = encrypted.NetConn()
-		}
-		if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
-			_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) }) // It may have ended already.
-		}
+		go shutDownConnection(connection)
+	}
+}
+
+// shutDownConnection, unlike Close, waits for no other goroutine.
+func shutDownConnection(connection net.Conn) {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) }) // It may have ended already.
 	}
 }
