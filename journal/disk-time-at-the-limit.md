@@ -66,3 +66,39 @@ A patched controller deferred buffers over 30 s whenever the disks were over 70%
 Nodes never exceeded their cap. The benchmark gives its sample less memory than a real server has, and then weights what the controller assigned. That came to 22.9 to 26.2 GB, where 20.9 are assignable.
 In one trial the sample's bytes were 2.5% *below* the conversion's, and the library's 13% above: the controller had chosen 0.5 GB of videos with under 2,048 views instead of more popular ones, and those weigh up to several hundred times.
 The conversion is the best choice under its own model, so deviations can hardly lower the weight. It now aims at 85% of the library's memory and flash. The audit's limits are unchanged.
+
+## After these changes
+
+Each trial measured 3 minutes (`flash`: 76 s), once. Five clusters shared 32 cores, with a scheduling lag of at most 4 ms. The first four rows are `1ab8f522` with seeds 9411 to 9413, and the others `cb717fb3` with seed 9414.
+A `*` marks a trial that **failed**, because 1.1 to 2.9% of its starts were refused. The disk time is that of the second seed, in the order of the first table.
+
+| Scenario | Offered | Playing | Target | v0.7.0 | `vodstore plan` | Disk time without idle | Busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `library` | 178 | 180.0; 175.6; 177.8 | 165 | 116.6; 113.4 | 176 | 11.7; 3.3; 2.1; 3.4; 1.6 | 0.96 to 0.99 |
+| `memory` | 204 | 204.4; 202.4; 205.4\* | 200 | Refuses at 130 and 131 | 198 | 10.0; 2.9; 2.2; 2.5; 1.2 | 0.95 to 0.97 |
+| `zones` | 235 | 235.8\*; 236.3; 237.7\* | 235 | 129.6 | 234 | 8.5; 2.3; 2.0; 2.5; 1.1 | 0.97 to 0.98 |
+| `flash` | 270 | 268.9\*; 267.0; 271.6\* | **290** | 159.3+ | 276 | 6.9; 2.0; 1.5; 1.9; 1.1 | 0.90 to 0.95 |
+| `cdn-origin` | 164 | 165.8 | 146 | 97.2 | 161 | 13.0; 3.6; 2.7; 3.0; 1.5 | 0.98 |
+| `no-history` | 166 | 171.2 | 146 | 97.3 | 166 | 11.6; 3.2; 2.2; 3.5; 1.8 | 0.95 |
+| `clips` | 150 | 149.5 | 129 | 86.3+ | **190** | 5.8; 3.1; 1.7; 8.9; 4.4 | 0.89 |
+| `generations` | 145 | 146.5 | 143 | 95.5+ | 145 | 14.0; 4.0; 2.0; 3.8; 1.8 | 0.93 |
+| `full-disks` with `fill: 0.918`, which left 5.3% | 136 | 136.9 | 130 | 116.1 | 144, at the file's fill | 12.1; 3.3; 3.1; 6.3; 3.3 | 0.96 |
+
+v0.7.0 ran `library` and `memory` beside the new build, on the first two seeds, and refused starts at 119 in `library`. Its other figures are [the earlier baselines](capacity-baselines.md). The builds were not alternated.
+The played bitrate was 4.91 to 5.08 Mbit/s, and 2.62 for clips. These players do not adapt, so load cannot lower it.
+
+**No valid trial lasted 15 minutes.** One of `memory` at 203 played 197.9 and started 4.1% of its viewers late, with a scheduling lag of 33 ms. A `zones` trial at 237 refused 6.7%, with a lag of 26 ms. Another was interrupted, because other jobs took its cores.
+
+## What stands in the way
+
+| Obstacle | Measurement | What it would take |
+| --- | --- | --- |
+| The disks are full. | 95 to 99% busy at the limit of equal disks, except with clips and flash | Fewer bytes or operations. Admission and balance have at most 5% left. |
+| Players discard 22% of the bytes that they fetch. | 2 to 4 ms | Shorter buffers in the players. Deferral gained nothing. |
+| Nobody knows when a viewer will leave, seek or switch. | Unrequested bytes, positioning and hiccups take 6 to 7 ms. | [Better window rules](switch-forecast.md) gain 1%. |
+| Flash serves 38% of the bytes. | 13.4 to 14.0 ms allow 286 to 299 viewers on disks that are never idle. | More flash, or exact popularity, which [gives 45%](assigned-memory.md). |
+| A clip needs 9 operations. | 13 of its 24 ms | One read for the manifest, the audio and the first rungs, which is a format change. |
+| The slowest generation gets too little load. | Its disks were 0.79 to 0.89 busy, and the others 0.96 to 0.99. | Placement by the time of a whole window. The cause was not traced; at most 3% (calculated). |
+
+**`vodstore plan` is 27% too high for clips.** It expects 0.76 operations a segment where 1.03 were measured. Part of that is the trial's: its scaled files left replicas 45.7% of the stored bytes instead of 52%,
+and with that space the prediction falls by 8%. Fitting the seek time and the usable disk time again would not have lowered it (calculated). The rest is unexplained.

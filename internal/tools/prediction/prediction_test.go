@@ -75,13 +75,19 @@ func TestSizingIsNearMeasuredCapacities(t *testing.T) {
 	assert.InEpsilon(t, 224, sizeFile(t, "hard-disk-flash", 0, "viewers_per_disk: 224").ViewersPerDisk, 0.15)
 }
 
+// predictDefaultCapacity returns the viewers for each disk of a capacity scenario, with the memory of measuredViewers.
+func predictDefaultCapacity(t *testing.T, name string, measuredViewers float64) float64 {
+	s, err := scenario.Load("../../../scenarios/capacity-"+name+".yaml", fmt.Sprint("viewers_per_disk: ", measuredViewers))
+	require.NoError(t, err)
+	result, err := SizeCluster(s, 0, s.Cluster.AdmissionReserve)
+	require.NoError(t, err)
+	return result.ViewersPerDisk
+}
+
 func TestSizingIsNearTheCapacitiesOfTheDefaultSettings(t *testing.T) {
-	for name, viewersPerDisk := range map[string]float64{"capacity-memory": 196, "capacity-zones": 231, "capacity-no-history": 148} {
-		s, err := scenario.Load("../../../scenarios/"+name+".yaml", fmt.Sprint("viewers_per_disk: ", viewersPerDisk))
-		require.NoError(t, err)
-		result, err := SizeCluster(s, 0, s.Cluster.AdmissionReserve)
-		require.NoError(t, err)
-		assert.InEpsilon(t, viewersPerDisk, result.ViewersPerDisk, 0.15, name)
+	t.Parallel()
+	for name, viewersPerDisk := range map[string]float64{"memory": 203, "zones": 235, "flash": 267, "no-history": 171} {
+		assert.InEpsilon(t, viewersPerDisk, predictDefaultCapacity(t, name, viewersPerDisk), 0.1, name)
 	}
 }
 
