@@ -7,13 +7,13 @@ Open.
 **Trigger.** Every voter of a former configuration starts on a disk from before the change or on an empty one, and a majority has data. Their `identity.json` lists no later member, and no later member that knows them runs.
 For a catalog that grew from one member, one restored disk suffices.
 
-**Symptom.** A catalog grew from 1 member to 3, and only the first restarted, on its old disk. The results were the same whether the other nodes had restarted or kept running.
+**Symptom.** A catalog grew from 1 member to 3, and only the first restarted, on its old disk. In one run each, the answers were the same whether the other nodes had restarted or kept running.
 
 | Step | What a user sees |
 | --- | --- |
 | The old disk starts. | A later upload gets 404, a deleted video downloads, a new upload succeeds, and health is ok. |
 | The later members start. | The same answers. They wait for the first to "load the newest configuration", which it never does while it has a leader. Health is critical. |
-| The first member restarts. | Each shard continues with the log of the higher term and index. The other history's acknowledged writes disappear. |
+| The first member restarts. | The upload to the old catalog gets 404. From reading, each shard continues with the log of the higher term and index, so the later members' writes can disappear instead. |
 | `vodstore catalog rebuild` | The uploads of both histories exist, and the deleted video does not. |
 
 A rebuild before the later members start recovers the same, but they then stay outside the catalog.

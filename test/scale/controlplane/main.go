@@ -34,6 +34,7 @@ type options struct {
 	CopyTime     time.Duration `default:"1s" help:"Time in which a node creates a copy."`
 	BasePort     int           `default:"8000" help:"First port; each member needs two for each shard."`
 	Phase        time.Duration `default:"30s" help:"Least length of each phase."`
+	PhaseTimeout time.Duration `default:"30m" help:"Fail if a phase is incomplete after this time."`
 	Phases       []string      `default:"start,steady,restart-node,add-node,kill-leader,pause-leader,lose-node,lose-zone" enum:"start,steady,restart-node,add-node,kill-leader,pause-leader,lose-node,lose-zone" help:"Phases, in order."`
 	MaxPlanAge   time.Duration `help:"Fail if budgets get older than this, except at the start and in a failover."`
 	Output       string        `type:"existingdir" help:"Directory for the logs, and for a CPU profile of the leader in each phase."`
@@ -119,6 +120,11 @@ func (s *simulation) measurePhase(ctx context.Context, name string) error {
 		} else if completedAfter == 0 {
 			completedAfter = time.Since(startedAt)
 		}
+		if completedAfter == 0 && time.Since(startedAt) > s.PhaseTimeout {
+			fmt.Println(usage.TableHeader)
+			s.readUsage().PrintSince(before, name)
+			return fmt.Errorf("phase %s is incomplete after --phase-timeout %s: %s", name, s.PhaseTimeout, s.describeProgress(status))
+		}
 	}
 	seconds, planAge := time.Since(startedAt).Seconds(), s.takeMaxPlanAge()
 	fmt.Printf("\n%s: %.0f s, complete after %.0f s; oldest budgets %.2f s; %s; %d degraded videos, %d repairs and %d moves in this term\n", name, seconds,
@@ -130,4 +136,13 @@ func (s *simulation) measurePhase(ctx context.Context, name string) error {
 		return fmt.Errorf("phase %s: budgets were %s old, expected at most %s", name, planAge, s.MaxPlanAge)
 	}
 	return nil
+}
+
+// describeProgress accepts the nil of getStatus.
+func (s *simulation) describeProgress(status *api.Status) string {
+	if status == nil {
+		return fmt.Sprintf("the leader sent no status within %s", statusTimeout)
+	}
+	return fmt.Sprintf("%d of %d storage nodes are up, and %d are unaudited; each one that leaves or returns needs another scan",
+		status.Storage.UpCount, status.Storage.NodeCount, status.Durability.UnauditedNodes)
 }
