@@ -19,8 +19,31 @@ No other option was recorded. [warm-standby](warm-standby.md) has the measuremen
 
 One leader is thus at its limit at this size, and misses each target in some runs.
 
+## 1,800 servers with 12 disks each
+
+**The targets are not demonstrated.** Every run shared 16 cores with other tests, and had hundreds of runnable threads beside it.
+
+Two runs never left the start phase, with 2.5 million and 500,000 records. That phase ends with a scan since which no storage node has left or returned.
+Without enough CPU time, the simulated nodes keep missing polls. Later runs at `6c0c4196`, one for each row, with `GOMAXPROCS=6`:
+
+| Servers × disks | Records | Start phase | Leader's cores | Its threads' time in the run queue, per CPU time | Nodes going down or up |
+| --- | --- | --- | --- | --- | --- |
+| 1,800 × 12 | 500,000 | Stopped after 191 s | 0.6 | 8.8 | 677, until the end |
+| 1,800 × 12 | 500,000 | 182 s | 0.8 | 6.1 | 140, in the first 35 s |
+| 204 × 12 | 50,000 | 10 s | 0.3 | | 0 |
+| 204 × 12, later | 50,000 | 39 s | 0.2 | | |
+| 204 × 1, at the same time | 50,000 | 49 s | 0.15 | | |
+
+So the phase does end at the full size, and one disk for each server does no better under the same load. No fault of the controller showed.
+Twelve disks triple the bytes of a poll, to 5.6 kB. In the steady phase of the second run, the leader had 1.8 GB and made only 19 of 100 gateway polls a second, and budgets became 17.6 s old.
+At 204 servers, they became 17 s old or more with either number of disks. These ages measure the machine, so repeat this on idle cores:
+
+```sh
+go run ./test/scale/controlplane --executable ./vodstore --disks 12 --videos 2500000 --phases start,steady,kill-leader,pause-leader
+```
+
+A phase now fails after `--phase-timeout`, with the number of nodes that are up.
+
 ## Not measured
 
-- **1,800 servers with 12 disks each.** Two runs with `--disks 12` shared 16 cores at a load average of 100 to 350. With 2.5 million records the first phase had not ended after 6.5 minutes, and with 500,000 not after 1.5 minutes.
-  In the second, the leader's polls timed out, and the member took a second for one key. They do not tell the machine from a fault of the controller, so repeat them on idle cores.
 - **120 million records.** One member needs about 60 GB of memory and 36 GB of disk for them. They can now be [spread over members](catalog-growth.md), but no run has done that.
