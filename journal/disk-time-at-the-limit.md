@@ -87,7 +87,8 @@ A `*` marks a trial that **failed**, because 1.1 to 2.9% of its starts were refu
 v0.7.0 ran `library` and `memory` beside the new build, on the first two seeds, and refused starts at 119 in `library`. Its other figures are [the earlier baselines](capacity-baselines.md). The builds were not alternated.
 The played bitrate was 4.91 to 5.08 Mbit/s, and 2.62 for clips. These players do not adapt, so load cannot lower it.
 
-**No valid trial lasted 15 minutes.** One of `memory` at 203 played 197.9 and started 4.1% of its viewers late, with a scheduling lag of 33 ms. A `zones` trial at 237 refused 6.7%, with a lag of 26 ms. Another was interrupted, because other jobs took its cores.
+**No valid trial lasted 15 minutes.** The longest, 10 minutes of `memory` at 202 on seed 9401 with `cb717fb3`, played 202.5 without a stall, but **failed**: 1.2% of its starts were refused. So its lasting capacity is a little lower.
+A 15-minute trial of `memory` at 203 played 197.9 and started 4.1% of its viewers late, with a scheduling lag of 33 ms. A `zones` trial at 237 refused 6.7%, with a lag of 26 ms. Another was interrupted, because other jobs took its cores.
 
 ## What stands in the way
 
