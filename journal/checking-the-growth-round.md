@@ -40,15 +40,15 @@ The intent errs the other way: at worst the objects stay staged.
 
 ## Results
 
-`e440bd26` differs from the last product code, `4915317f`, only by the fix of seed 33250. The runs on it began beside an unfinished CI run, and too many were started at once, so the load average was near 1,000 for 13 minutes.
+`0dfda067` has the last product code. It adds to `e440bd26` the fix of seed 33250 (`4915317f`), and a concurrent shutdown of a starved gateway's connections. The runs on `e440bd26` began beside an unfinished CI run, and too many were started at once, so the load average was near 1,000 for 13 minutes.
 
 | Run | Commit | Result |
 | --- | --- | --- |
 | 197 scripts of earlier bugs | `9490c13f` | 192 passed. One found the timed-out dial, one expected a lookup to need a majority and was replaced, and three need the removed `convert`. |
 | 16 variants of them | `abae6967` | Passed |
-| The 194 that remain | `e440bd26` | 192 passed. `ready_member_cannot_vote` took 3.0 s for a failover, at a limit of 3 s; it passed on `4915317f`. |
-| `impaired_owner` | `e440bd26`, `4915317f` | **Failed twice** where the owner runs 20 of 800 ms: p99 2.9 and 4.0 s, at a limit of 2 s. `9490c13f` had 0.94 s. The handling of starved gateways changed in between; it was not bisected. |
-| History, seed 31, two losses of the catalog | `e440bd26`; `4915317f` | **A gateway was unready 60 s after the loss**, at the highest load; then passed on tmpfs with 45,092 requests and 137 faults |
+| The 194 that remain | `e440bd26` | 192 passed. `ready_member_cannot_vote` took 3.0 s for a failover, at a limit of 3 s; it passed on `0dfda067`. |
+| `impaired_owner` | `e440bd26`, `0dfda067` | **Failed twice** where the owner runs 20 of 800 ms: p99 2.9 and 4.0 s, at a limit of 2 s. `9490c13f` had 0.94 s. The handling of starved gateways changed in between; it was not bisected. |
+| History, seed 31, two losses of the catalog | `e440bd26`; `0dfda067` | **A gateway was unready 60 s after the loss**, at the highest load; then passed on tmpfs with 45,092 requests and 137 faults |
 | History, seed 32, without a majority | `e440bd26` | **Failed**: 2 slow authorizations and 2 segments with 503. The search for a linearization exceeded its limit for 2 IDs, which are therefore unchecked. |
 | History, seed 33, full disks | `e440bd26` | **Failed**: 29 starts got 503, those sampled for lack of CPU time. No wrong answer in 10,285 requests, with at least 170 evictions. |
 | `AllFeatures -seed 4801` | `e440bd26` | For 15 minutes: **its setup failed** with a metadata timeout. For 10 minutes on tmpfs: **failed**, with 38 failed requests of 53,088 under 260 faults. All are from 3 minutes at the highest load, in which a gateway also refused connections. No wrong answer or lost file. |
