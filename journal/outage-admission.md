@@ -89,7 +89,24 @@ The disks still read the catalog 1.4 times. The probable cause is that neighbors
 
 ## Results
 
-Three seeds are being measured.
+Up to seven trials shared 8 cores. The scenarios are the lighter forms of the next section, and earlier commits of the starved gateway [failed](readiness.md#a-starved-gateway).
+
+| Failure (`outage-*.yaml`) | Target | Result | Seeds passed | Commits |
+| --- | --- | --- | --- | --- |
+| No metadata majority for 10 minutes (`metadata`) | 99% of starts within 2 s | p99 0.83 to 0.93 s; no refusal or stall | 3 of 3 | 6632b969, abae6967 |
+| A gateway gets 1% of its CPU time (`slow-gateway`) | Unready within 5 s | Unready after 4 s in the one timed run, and 6 to 10 s in earlier ones on busy cores; no stall, where 11 viewers stalled before | 3 of 3 | 78fd09d2 |
+| Everything restarts (`power-loss`) | Stalls end within 20 s; capacity is back within 60 s | **Missed:** stalls end after about 30 s. No refusal after 60 s. | 0 of 1 | bd25d894 |
+| A zone is lost at 65% load (`zone`) | No stall or refusal; repair continues | No stall or refusal. **Missed:** 3, 2 and 7 repairs finish in 90 s, where the scenario requires 5. | 1 of 3 | 2456ab18, 78fd09d2 |
+| The fleet doubles (`fleet-doubles`) | Capacity follows at 80% of spare disk time | 345 viewers become 500 within 4 minutes, without a stall. **The 80% were not measured.** | 2 of 2 | bd25d894, 2456ab18 |
+| The leading controller dies (`controller`) | No refusal | None | 3 of 3 | bd25d894 to 78fd09d2 |
+| An audience leaves (`audience-leaves`) | Its capacity is usable within 30 s | No refusal from 30 s, if players have their own connections | 3 of 3 | 6632b969 to 78fd09d2 |
+| It has only paused (`audience-pauses`) | P4 | No stall | 1 of 1 | 6632b969 |
+| A node restarts every 12 s (`rolling-restart`) | No refusal | None | 3 of 3 | bd25d894 to 78fd09d2 |
+| A crowd's first seconds (`crowd`) | No refusal | None | 3 of 3 | bd25d894 to 78fd09d2 |
+| A CDN loses its cache (`cdn-cache`) | One read for each segment; P4 | **Missed:** 1.4 reads, and 1.5% of the segments take over 10 s. The stall ratio is 0.06%. | 0 of 1 | 6eeaec51 |
+
+All 14 `overload-*.yaml` files passed on seed 1, with stall ratios of at most 0.013%. `overload.yaml` first failed twice on saturated cores, with a generator lag of 43 and 107 ms and stall ratios of 0.11% and 0.05%.
+`gateway-isolation.yaml` failed at 2456ab18: 1.4% of the viewers stalled beside a gateway with 2% of its CPU time, and it refused some starts. It was not repeated after 78fd09d2.
 
 ## Harder forms that failed
 
