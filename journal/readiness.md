@@ -47,3 +47,13 @@ A gateway that ran for 20 ms of every 2 s finished none of its requests, and eac
 - Readiness at first still waited for the comparison. `/readyz` then answered 200 for up to 22 s while every request was aborted.
 - Beside busy peers, a gateway with 7% of its CPU time took 13 s to become unready, and returned twice: they did not answer within the 100 ms that make one better. Against a starved gateway they now get 1 s, and starvation begins at delays of 200 ms instead of 500.
 - **Cost.** Uploads through a starved gateway end too. If all gateways starve together, each refuses connections until it has completed a comparison, about as long as one request would take. A gateway whose own load delays it is not starved, and neither is a sole one.
+
+## It made a starved owner worse for its senders
+
+`impaired_owner.py` now often fails the phase in which the owner runs for 20 of every 800 ms. The probable cause is that the owner, rid of its own viewers, finishes a few forwarded requests. Each answer makes it look alive until the next check, 1.5 s later.
+
+| That phase alone, on shared cores | p99 in s; the limit is 2 | Longest, s |
+| --- | --- | --- |
+| 9490c13f | 0.87, 2.00 | 2.4 |
+| 78fd09d2 | 0.90, 2.10, 1.57, 2.20 | 3.2 |
+| With a `livenessInterval` of 500 ms, not adopted | 0.76, 1.92, 1.24, 1.29, 1.50, 2.11 | 2.4 |
