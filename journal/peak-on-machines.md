@@ -89,3 +89,10 @@ Both would trade admitted viewers for starts, and neither would have met the lim
 ### For the next attempt
 
 Add a fifth more machines than needed, load them, and use those with the least steal time. Use 40 generators, and start them 2 minutes ahead.
+
+## Questions for the second attempt
+
+All three runs on many machines failed at their slowest gateways. One machine can give gateways unequal CPU quotas, but it carries a fiftieth of the audience, and has neither steal time nor a network.
+
+1. At an eighth of the size: do the changed gateways pass every window on unequal VMs? A failure there costs a tenth of one at full size.
+2. At full size: does every window of `library-full-peak.yaml` pass, and do the fixes of the first attempt hold?
