@@ -10,7 +10,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,9 +109,5 @@ func TestPublishNeedsNoRangeOfAnEarlierRemoval(t *testing.T) {
 
 // In this schedule, a hide during a rebuild gets 503, and a second rebuild begins before its markers are stored.
 func TestFailedHideIsDecidedByTheFirstRebuild(t *testing.T) {
-	violation, _ := runSchedule(t, generateTrashSchedule(31537))
-	if strings.Contains(violation, "the deny list hides [false true true]") {
-		t.Skip("known issue failed_hide_applies_at_later_rebuild: a file is hidden after a completed rebuild had left it public")
-	}
-	require.Empty(t, violation)
+	checkSchedule(t, generateTrashSchedule(31537))
 }

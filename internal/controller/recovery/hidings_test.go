@@ -125,3 +125,24 @@ func TestManyWildcardHidesDuringARebuildKeepOtherFilesPublic(t *testing.T) {
 		}
 	})
 }
+
+// The second incarnation drops the key of the hiding, and the pass finds no marker of it.
+func TestPendingHideIsDecidedByTheFirstCompletedRebuild(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		f.setPatterns(record, "poster.jpg")
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		f.refuseMarkers()
+		require.ErrorIs(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}), catalog.ErrTooFewMarkers)
+		f.rebuildRunningCatalog()
+		require.False(f, f.isServed(record, "poster.jpg"))
+		f.editDenyList(func(list *video.DenyList) error {
+			_, err := list.Publish([]string{"poster.jpg"}, nil, true)
+			return err
+		})
+		f.recoverCatalog(nil)
+		require.True(f, f.isServed(record, "poster.jpg"))
+	})
+}

@@ -165,6 +165,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *registry.RebuildS
 	if err != nil || !isRunning {
 		return err
 	}
+	if err := r.Catalog.RestorePendingHidings(ctx); err != nil {
+		return err
+	}
 	sender := &markerSender{fleet: r.Fleet, timeout: callTimeout}
 	pass, startedAt := &rebuildPass{catalog: r.Catalog, sender: sender, nodes: nodes, surveys: covered.surveys, coverage: covered, updateState: r.updateState}, time.Now()
 	// Markers replace these keys, as they do in a rebuild without a backup.

@@ -91,6 +91,28 @@ func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error)
 	return state.HasPendingPartitions(), err
 }
 
+// RestorePendingHidings must precede a rebuild's listing of the markers. A new incarnation drops the keys of hidings but
+// not their pending writes, whose publication after the listing would leave the decision to a later rebuild.
+func (c *Catalog) RestorePendingHidings(ctx context.Context) error {
+	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		restoreKeys := func(entry *mvccpb.KeyValue) error {
+			var batch MarkerBatch
+			_ = schema.DecodeValue(entry, &batch) // decodeBatches publishes no hiding of an undecodable batch.
+			for _, marker := range batch.Markers {
+				if marker.Hiding == nil {
+					continue
+				}
+				key := formatHidingKey(batch.VideoID, marker.Hiding)
+				if _, err := shard.Txn(ctx).If(kv.HasRevision(key, 0)).Then(clientv3.OpPut(key, schema.EncodeValue(marker.Hiding))).Commit(); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		return cmp.Or(shard.Scan(ctx, schema.PendingPrefix, restoreKeys), shard.Scan(ctx, schema.UnspreadPrefix, restoreKeys))
+	})
+}
+
 // ApplyHidings must run between the last partition of a rebuild and CompleteRebuild.
 func (c *Catalog) ApplyHidings(ctx context.Context, writeMarkers MarkerWriter) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
