@@ -49,5 +49,5 @@ An isolated wrong counter was first thought to be indistinguishable from a loss,
 | After at most 3 wrong counters, the sequence resumes | Nothing is missing, unless the counters are merely exchanged | Two losses within 3 packets add up to a multiple of 16 |
 | The video's PES packet declares a length, and has it | The counter has jumped | It spans pictures, and leaves exactly that length |
 
-A lasting jump within a picture without a declared length, which is ffmpeg's default, has the same headers as a loss. Only a decoder could tell, so it gets the repair and its warning.
+A lasting jump within a picture without a declared length, which is ffmpeg's default, has the same headers as a loss. It needs [other evidence](counter_jump_drops_pictures.md).
 Tests: `TestIsolatedWrongCountersRemoveNoPicture`, `TestDeclaredLengthTellsACounterJumpFromALoss`, `TestPicturesWithExchangedPacketsAreNotServed`.

@@ -43,6 +43,10 @@ func (e *environment) testLostPacket(t *testing.T, pid int) {
 		for int(file[offset+1])<<8|int(file[offset+2]) != pid || file[offset+3]&0x20 != 0 {
 			offset += 188
 		}
+		if pid == videoPID { // A PES packet without a length needs more evidence than the counter.
+			file[offset+1] |= 0x80
+			return file
+		}
 		return slices.Delete(file, offset, offset+188)
 	}}
 	video := e.uploadUnchecked(t, f, f.create(t))

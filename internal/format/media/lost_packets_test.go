@@ -28,6 +28,22 @@ func listPicturePackets() (packets [][]byte) {
 	return packets
 }
 
+// setErrorFlag marks the packets at indexes as a receiver does after an uncorrectable error, which confirms their loss.
+func setErrorFlag(packets [][]byte, indexes ...int) [][]byte {
+	for _, index := range indexes {
+		packets[index][1] |= 0x80
+	}
+	return packets
+}
+
+// shiftCounters adds shift to the counters from index on.
+func shiftCounters(packets [][]byte, index int, shift byte) [][]byte {
+	for _, packet := range packets[index:] {
+		packet[3] = packet[3]&0xf0 | (packet[3]+shift)&15
+	}
+	return packets
+}
+
 func storePackets(t *testing.T, packets [][]byte) *storedVideo {
 	source := append(buildTransportStream(0x1b, 0, 0), slices.Concat(packets...)...)
 	stored := storeBytes(t, source)
@@ -37,19 +53,23 @@ func storePackets(t *testing.T, packets [][]byte) *storedVideo {
 
 func TestPicturesThatDependOnLostPacketsAreNotServed(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstLostIndex, lostCount int
-		expectedMissingIndexes    []int
+		lostIndexes, expectedMissingIndexes []int
 	}{
-		"middle of a picture": {3*5 + 1, 1, []int{5, 6, 7}},
-		"end of a picture":    {3*6 + 2, 1, []int{6, 7}},
-		"start of a picture":  {3 * 6, 1, []int{5, 6, 7}},
-		"whole picture":       {3 * 5, 3, []int{5, 6, 7}},
-		"whole keyframe":      {3 * 8, 3, []int{8, 9, 10, 11}},
-		"part of a keyframe":  {3*8 + 1, 1, []int{8, 9, 10, 11}},
-		"15 packets":          {3*5 + 1, 15, []int{5, 6, 7, 8, 9, 10, 11}},
+		"middle of a picture, confirmed later":   {[]int{3*5 + 1, 3*18 + 2}, []int{5, 6, 7, 18, 19}},
+		"middle of a picture, confirmed earlier": {[]int{3*3 + 2, 3*5 + 1}, []int{3, 5, 6, 7}},
+		"end of a picture":                       {[]int{3*6 + 2}, []int{6, 7}},
+		"start of a picture":                     {[]int{3 * 6}, []int{5, 6, 7}},
+		"whole picture":                          {[]int{15, 16, 17}, []int{5, 6, 7}},
+		"whole keyframe":                         {[]int{24, 25, 26}, []int{8, 9, 10, 11}},
+		"part of a keyframe":                     {[]int{3*3 + 2, 3*8 + 1}, []int{3, 8, 9, 10, 11}},
+		"15 packets":                             {[]int{16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30}, []int{5, 6, 7, 8, 9, 10, 11}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stored := storePackets(t, slices.Delete(listPicturePackets(), test.firstLostIndex, test.firstLostIndex+test.lostCount))
+			packets := listPicturePackets()
+			for _, index := range slices.Backward(test.lostIndexes) {
+				packets = slices.Delete(packets, index, index+1)
+			}
+			stored := storePackets(t, packets)
 			require.Contains(t, stored.Warnings[0], "damaged frames are omitted")
 			var missingIndexes []int
 			index := 0
@@ -72,13 +92,15 @@ func TestWrongCountersRemoveNoPicture(t *testing.T) {
 		random[index][3] = random[index][3]&0xf0 | byte(index*5&15)
 	}
 	require.Equal(t, manifest.FormatMPEGTS, storePackets(t, restarting).Format)
-	require.Len(t, storePackets(t, random).demuxRendition(t, 0).Samples, 24)
+	require.Equal(t, manifest.FormatMPEGTS, storePackets(t, random).Format)
+	remuxed := storePackets(t, [][]byte{buildStreamWithParameterSetsOnce(slices.Concat(random...))})
+	require.Len(t, remuxed.demuxRendition(t, 0).Samples, 24)
 }
 
 func TestDamagedStreamIsAcceptedIfTheRemuxRefusesIt(t *testing.T) {
 	packets := listPicturePackets()
 	packets[3*20][4+8] = 200 // The PES header exceeds its packet.
-	stored := storePackets(t, slices.Delete(packets, 16, 17))
+	stored := storePackets(t, setErrorFlag(packets, 16))
 	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
 	require.Contains(t, stored.Warnings[0], "browsers may stop")
 }
@@ -115,11 +137,11 @@ func TestRepairFreezesThePictureOnlyBriefly(t *testing.T) {
 	for _, index := range []int{4, 8} { // The first GOP lasts 6 s.
 		copy(longGOP[3*index], bytes.Replace(longGOP[3*index], []byte("\x00\x00\x01\x65"), []byte("\x00\x00\x01\x41"), 1))
 	}
-	require.Len(t, storePackets(t, slices.Delete(longGOP, 4, 5)).demuxRendition(t, 0).Samples, 23)
+	require.Len(t, storePackets(t, setErrorFlag(longGOP, 4)).demuxRendition(t, 0).Samples, 23)
 
 	frequent := listPicturePackets()
 	for index := 21; index > 0; index -= 4 {
-		frequent = slices.Delete(frequent, 3*index+1, 3*index+2)
+		setErrorFlag(frequent, 3*index+1)
 	}
 	require.Len(t, storePackets(t, frequent).demuxRendition(t, 0).Samples, 24-6)
 }
@@ -163,21 +185,30 @@ func TestDeclaredLengthTellsACounterJumpFromALoss(t *testing.T) {
 			binary.BigEndian.PutUint16(packets[first][4+4:], 184-6+184+1)
 		}
 		require.Len(t, storePackets(t, slices.Delete(slices.Clone(packets), index, index+1)).demuxRendition(t, 0).Samples, 21)
-		for _, packet := range packets[index:] {
-			packet[3] = packet[3]&0xf0 | (packet[3]+5)&15
-		}
-		require.Equal(t, manifest.FormatMPEGTS, storePackets(t, packets).Format, "index %d", index)
+		require.Equal(t, manifest.FormatMPEGTS, storePackets(t, shiftCounters(packets, index, 5)).Format, "index %d", index)
 	}
 }
 
 func TestCounterJumpInAPictureWithoutALengthRemovesNoPicture(t *testing.T) {
-	packets := listPicturePackets()
-	for _, packet := range packets[16:] {
-		packet[3] = packet[3]&0xf0 | (packet[3]+5)&15
+	for _, indexes := range [][]int{{16}, {17}, {25}, {4, 23, 43, 61}} {
+		for shift := byte(1); shift < 16; shift++ {
+			packets := listPicturePackets()
+			for _, index := range indexes {
+				shiftCounters(packets, index, shift)
+			}
+			stored := storePackets(t, packets)
+			require.Equal(t, manifest.FormatMPEGTS, stored.Format, "indexes %v, shift %d", indexes, shift)
+			require.Contains(t, stored.Warnings[0], "browsers may stop")
+			remuxed := storePackets(t, [][]byte{buildStreamWithParameterSetsOnce(slices.Concat(packets...))})
+			require.Len(t, remuxed.demuxRendition(t, 0).Samples, 24, "indexes %v, shift %d", indexes, shift)
+		}
 	}
-	stored := storePackets(t, packets)
-	if stored.Format != manifest.FormatMPEGTS && len(stored.demuxRendition(t, 0).Samples) == 21 {
-		t.Skip("known issue counter_jump_drops_pictures: 21 of 24 intact pictures are served")
+}
+
+func TestIrregularStepConfirmsNoLossAtAVariableFrameRate(t *testing.T) {
+	packets := slices.Delete(slices.Delete(listPicturePackets(), 3*10, 3*11), 3*2, 3*3)
+	for index, packet := range packets {
+		packet[3] = packet[3]&0xf0 | byte(index&15)
 	}
-	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
+	require.Equal(t, manifest.FormatMPEGTS, storePackets(t, shiftCounters(packets, 3*8+1, 5)).Format)
 }

@@ -27,8 +27,12 @@ type continuityState struct {
 	truncationCounters uint16
 	// wrongCount is the number of the next packets whose counters are known to be wrong.
 	wrongCount, searchCount int
-	// remainingBytes is what the current PES packet lacks of its declared length.
+	// remainingBytes is what the current PES packet lacks of its declared length, or negative if it declares none.
 	remainingBytes int
+	// hasUnconfirmedGap means that the current PES packet has a gap that may be a jump of the counter.
+	hasUnconfirmedGap bool
+	// hasVariableRate is set from the first irregular step of the timestamps on.
+	hasVariableRate bool
 }
 
 // hasWrongCounters reports whether several gaps all end at the same counter, as when a multiplexer resets or wraps it
@@ -49,6 +53,8 @@ type counterGap struct {
 	isRestart, isAfterEnd bool
 	// isJoin means that the packet starts a PES packet after a PAT, as in concatenated segments and recordings.
 	isJoin bool
+	// isUnconfirmed means that the gap is within a PES packet, where nothing else shows a loss.
+	isUnconfirmed bool
 }
 
 // checkContinuity finds the gaps in the continuity counters of current (ISO 13818-1, section 2.4.3.3).
@@ -58,6 +64,7 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 	state, counter := &current.continuity, p.getCounter()
 	switch {
 	case p.data[1]&transportErrorFlag != 0: // The next packet shows the gap.
+		s.isLossConfirmed = true
 	case p.getAdaptationFlags()&discontinuityFlag != 0:
 		state.hasCounter = false
 	case p.data[3]&payloadFlag == 0: // Some multiplexers count these packets too.
@@ -79,8 +86,10 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 			exists:    state.hasCounter && current.packetCount > 0 && (step > 1 || step == 0 && state.isCounting && !p.startsUnit),
 			isRestart: counter == 0, isAfterEnd: state.hasStuffing, isJoin: p.startsUnit && s.associationOffset > state.offset,
 		}
+		isLengthIntact := gap.exists && s.completesDeclaredLength(state, p)
 		// The length proves nothing for audio, whose PES packets may all have the same.
-		gap.exists = gap.exists && (current != s.video || !s.completesDeclaredLength(state, p))
+		gap.exists = gap.exists && (current != s.video || !isLengthIntact)
+		gap.isUnconfirmed = !p.startsUnit && (isLengthIntact || state.remainingBytes < 0 && !state.hasStuffing)
 		state.countPayload(p)
 		state.offset, state.counter, state.hasCounter, state.isCounting, state.hasStuffing = p.offset, counter, true, step == 1, p.hasStuffing()
 		return gap
@@ -112,8 +121,12 @@ func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp
 	} else if lacksReference {
 		s.firstJoinOffset = cmp.Or(s.firstJoinOffset, current.continuity.offset)
 	}
+	state.hasUnconfirmedGap = state.hasUnconfirmedGap || gap.isUnconfirmed
+	s.isLossConfirmed = s.isLossConfirmed || (isTruncated || lacksReference) && !gap.isUnconfirmed && !gap.isJoin
 	switch {
 	case !isTruncated && !lacksReference:
+	case gap.isUnconfirmed && !s.isLossConfirmed:
+		s.hasIgnoredGap = true
 	case current.collector == nil:
 		state.hasDamage, state.lacksReference = state.hasDamage || isTruncated, lacksReference
 	case current == s.video:
@@ -123,6 +136,19 @@ func (s *scanner) handleCounterGap(current *stream, gap counterGap, hasTimestamp
 	}
 }
 
+// checkStep is called at the start of each PES packet. An irregular step after a gap confirms a loss, if the rate has been constant.
+func (s *scanner) checkStep(current *stream) {
+	state := &current.continuity
+	if !current.hasRegularStep {
+		s.isLossConfirmed = s.isLossConfirmed || state.hasUnconfirmedGap && !state.hasVariableRate
+		state.hasVariableRate = true
+	}
+	state.hasUnconfirmedGap = false
+}
+
+// hasIgnoredLoss reports whether a gap was taken for a jump of the counter before a later one confirmed that the file lacks packets.
+func (s *scanner) hasIgnoredLoss() bool { return s.hasIgnoredGap && s.isLossConfirmed }
+
 func (s *scanner) warnAboutLostPackets() {
 	if s.lossCount == 0 && s.hasDroppedPictures { // A recording begins within a GOP.
 		s.AddWarning("pictures lack their references after a join, first at or after offset %d, and are not served", s.firstJoinOffset)
@@ -131,7 +157,7 @@ func (s *scanner) warnAboutLostPackets() {
 		return
 	}
 	effect := "browsers may stop with a decoding error; convert it with: "
-	if s.isRepaired {
+	if s.isRepaired && !s.hasIgnoredGap {
 		effect = "damaged frames are omitted, and the picture is frozen or distorted up to the next keyframe; convert it with: "
 	}
 	s.AddWarning("packets are missing or damaged at %d positions, first at offset %d, where %s%s", s.lossCount, s.firstLossOffset, effect, track.TranscodeCommand)

@@ -11,14 +11,11 @@ import (
 
 // Demux lists the samples of the streams that Scan would serve, on the same continuous timeline.
 func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error) {
-	s, err := newScanner(source, size, framing)
+	s, err := collectSamples(source, size, framing, false)
+	if err == nil && s.hasIgnoredLoss() {
+		s, err = collectSamples(source, size, framing, true)
+	}
 	if err != nil {
-		return nil, err
-	}
-	for _, served := range s.streams {
-		s.addCollector(served)
-	}
-	if err := s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) { return false, s.readPacket(p) }); err != nil {
 		return nil, err
 	}
 	s.isRepaired = true
@@ -44,6 +41,22 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 		s.AddWarning("%s changes its sample rate or channels, and playback may fail there; convert it with: %s", s.audio.Track, track.AudioCommand)
 	}
 	return &s.Movie, s.finish()
+}
+
+// collectSamples ends early at hasIgnoredLoss.
+func collectSamples(source io.ReaderAt, size int64, framing Framing, isLossConfirmed bool) (*scanner, error) {
+	s, err := newScanner(source, size, framing)
+	if err != nil {
+		return nil, err
+	}
+	s.isLossConfirmed = isLossConfirmed
+	for _, served := range s.streams {
+		s.addCollector(served)
+	}
+	return s, s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) {
+		err = s.readPacket(p)
+		return s.hasIgnoredLoss(), err
+	})
 }
 
 func (s *scanner) addCollector(served *stream) {

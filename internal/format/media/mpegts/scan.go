@@ -106,6 +106,8 @@ type scanner struct {
 	lossCount                                           int
 	// isRepaired means that the samples omit the damaged frames.
 	isRepaired, hasDroppedPictures bool
+	// isLossConfirmed means that more than a counter shows a loss. Until then, unconfirmed gaps remove nothing and set hasIgnoredGap.
+	isLossConfirmed, hasIgnoredGap bool
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
@@ -158,7 +160,7 @@ func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segmen
 		return nil, ErrIrregular
 	}
 	// A remux declares one audio format, so it is no remedy if that changes.
-	hasDamage := s.hasDuplicates || s.hasPictureGap || slices.ContainsFunc(s.streams, (*stream).hasDamagedFrames)
+	hasDamage := s.hasDuplicates || s.hasPictureGap || s.hasIgnoredLoss() || slices.ContainsFunc(s.streams, (*stream).hasDamagedFrames)
 	s.NeedsRepair = s.hasLateStream || hasDamage && (s.audio == nil || !s.audio.frames.hasFormatChange)
 	s.describeStreams()
 	return &s.Index, addSegments(len(s.boundaries) - 1)
@@ -214,6 +216,7 @@ func (s *scanner) readPacket(p *packet) error {
 			return err
 		}
 		current.packetCount++
+		s.checkStep(current)
 		if delay := readDelay(timestamps); delay >= 0 && delay <= maxStillPictureSeconds*timescale {
 			current.delay, current.maxPresentationTime = delay, max(current.maxPresentationTime, current.time+delay)
 		}

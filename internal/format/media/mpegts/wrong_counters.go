@@ -38,7 +38,9 @@ func (s *scanner) countWrongCounters(state *continuityState, p *packet) (wrongCo
 			return len(actual) > maxWrongCounterRun
 		}
 		// Packets in the wrong order have the expected counters.
-		if !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
+		if slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
+			s.isLossConfirmed = true
+		} else {
 			wrongCount = len(actual)
 		}
 		return true
