@@ -68,12 +68,25 @@ func testTakedownInImportWithAnotherWorkDirectory(bucket *importFixture) {
 	require.Equal(bucket.t, []string{"show-other"}, bucket.listIDs())
 }
 
+// The objects are years old, so no timeout could tell the pause from the end.
 func testImportDuringPauseOfEncoder(bucket *importFixture) {
-	bucket.putEpisode("episode", "english") // The other renditions and the multivariant playlist have yet to follow.
-	bucket.runCommand(bucket.t, nil, "import", "s3://media/library", "--endpoint="+bucket.endpoint, "--work-dir="+bucket.workDirectory, "--prefix="+bucket.idPrefix)
-	if len(bucket.listIDs()) > 0 {
-		bucket.t.Skip("known issue import_stores_rendition_of_paused_encoder: a finished rendition with an ordinary name cannot be told from a title")
+	putRendition := func(directory, name string, segment []byte) {
+		bucket.putEpisode(directory, name)
+		bucket.putObject("library/"+directory+"/"+name+".ts", segment)
 	}
+	putRendition("episode", "english", []byte("ID3\x04\x00"))
+	bucket.runImport(1, `"episode/english.m3u8", which has no video`)
+	putRendition("episode", "picture", generateClip(0))
+	bucket.runImport(1, `"episode/picture.m3u8", which has no audio; its other renditions may be ["episode/english.m3u8"]`)
+	require.Empty(bucket.t, bucket.listIDs())
+	bucket.putObject("library/episode/master.m3u8", []byte(formatMultivariantOf("picture", "english")))
+	bucket.runImport(0, "1 uploaded")
+
+	putRendition("silent", "index", generateClip(1))
+	putRendition("podcast", "index", []byte("ID3\x04\x00"))
+	bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed", "--complete=silent")
+	bucket.applyPlan(0, "1 uploaded", strings.ReplaceAll(bucket.derivePlan(), `"action":"review"`, `"action":"import"`))
+	require.Equal(bucket.t, []string{"episode", "podcast", "silent"}, bucket.listIDs())
 }
 
 // Every title is in the shards of two workers, as when their number changes while the earlier ones still run.

@@ -53,7 +53,7 @@ func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 		"files": func(bucket *importFixture) {
 			bucket.putObject("library/film/index.m3u8", []byte(formatMediaPlaylist("", "feature.mp4")))
 			bucket.putObject("library/film/feature.mp4", generateClip(0))
-			bucket.runImport(0, "1 uploaded")
+			bucket.runImport(0, "1 uploaded", "--complete=film") // The clip has no audio.
 			f.requireSuccess(bucket.t, "delete", "files-film")
 			bucket.removeObjects("film/index.m3u8")
 			requireOmission(bucket, "files-film")
@@ -61,7 +61,7 @@ func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 		"course": func(bucket *importFixture) {
 			bucket.putObject("library/course/lesson1.m3u8", []byte(formatMediaPlaylist("", "lesson1.mp4")))
 			bucket.putObject("library/course/lesson1.mp4", generateClip(1))
-			bucket.runImport(0, "1 uploaded")
+			bucket.runImport(0, "1 uploaded", "--complete=course")
 			f.requireSuccess(bucket.t, "delete", "course-course")
 			bucket.putObject("library/course/lesson2.mp4", generateClip(2))
 			bucket.runImport(0, "1 uploaded, 0 already stored, 0 failed; 1 omitted")

@@ -230,7 +230,7 @@ func (f *fixture) testImportTitles(t *testing.T) {
 		bucket.putObject("library/"+name, content)
 	}
 	planned := bucket.runImport(0, "dry run: 4 new", "--dry-run", "--parts").stdout
-	require.EqualValues(t, 3, bucket.downloadCount.Load(), "a dry run reads the playlists and the start of raw")
+	require.EqualValues(t, 5, bucket.downloadCount.Load(), "a dry run reads the playlists, their first segments and the start of raw")
 	require.Contains(t, planned, "new\ts3://media/library/show/ep2.m3u8\ttitles-show-ep2\nincluded\ts3://media/library/show/2.ts\ttitles-show-ep2\n")
 	actual := bucket.runImport(0, "4 uploaded", "--parts").stdout
 	require.ElementsMatch(t, strings.Split(strings.ReplaceAll(planned, "new\t", "uploaded\t"), "\n"), strings.Split(actual, "\n"))

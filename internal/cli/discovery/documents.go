@@ -34,7 +34,10 @@ type document struct {
 	// isAuxiliary marks a playlist of subtitles, images or I-frames, which is no title by itself.
 	isAuxiliary     bool
 	isMediaPlaylist bool
-	err             error
+	isEncrypted     bool
+	// headerPath is the file of a media playlist that declares its tracks: the first init segment or segment.
+	headerPath string
+	err        error
 }
 
 // documentSet has the documents of a tree by path.
@@ -111,13 +114,15 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 	if err != nil {
 		return err
 	}
-	d.isMediaPlaylist = !playlist.IsMultivariant
+	d.isMediaPlaylist, d.isEncrypted = !playlist.IsMultivariant, playlist.IsEncrypted
 	playlist.References = slices.DeleteFunc(playlist.References, func(reference hls.Reference) bool { return reference.IsOptional && !t.hasFile(reference.Path) })
 	for _, reference := range playlist.References {
 		if !t.hasFile(reference.Path) {
 			return fmt.Errorf("it lists %.200q, which is missing", reference.Path)
 		} else if reference.Kind == hls.KindPlaylist {
 			d.mediaPlaylists, d.links[reference.Path] = append(d.mediaPlaylists, reference.Path), hls.VisitLinks
+		} else if d.headerPath == "" && (reference.Kind == hls.KindInit || reference.Kind == hls.KindSegment) {
+			d.headerPath = reference.Path
 		}
 	}
 	d.variants = hlspackage.ListMainVariants(playlist)

@@ -212,6 +212,8 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 		w.setCompletenessCheck(title, func(ctx context.Context) error {
 			if renditionErrors[p] != nil || !p.hasOnlyMediaPlaylists() {
 				return renditionErrors[p]
+			} else if err := w.checkTracks(ctx, t, p, presentations); err != nil {
+				return err
 			}
 			return w.checkQuiescent(ctx, title, t)
 		})

@@ -30,6 +30,8 @@ type Options struct {
 	CombinesParts bool
 	// AcceptsAnyFile treats every file as a video.
 	AcceptsAnyFile bool
+	// RequiresBothTracks makes a media playlist without video or without audio ambiguous. It is for a source that encoders write to.
+	RequiresBothTracks bool
 	// Mapping, unless nil, names the only titles.
 	Mapping *Mapping
 	// Public files stay in their package even if they are videos. A title with a Complete file has no CheckComplete. Each may be nil.

@@ -43,7 +43,7 @@ func (f *PlanFlags) Validate() error {
 }
 
 func (f *PlanFlags) parseOptions() (options discovery.Options, err error) {
-	options = discovery.Options{Prefix: f.Prefix, RootName: path.Base(f.Source), KeepExtension: f.KeepExtension, CombinesParts: f.Parts}
+	options = discovery.Options{Prefix: f.Prefix, RootName: path.Base(f.Source), KeepExtension: f.KeepExtension, CombinesParts: f.Parts, RequiresBothTracks: true}
 	if options.Excluded, err = video.ParsePublicFiles(upload.AddLiteralPatterns(f.Exclude)); err != nil {
 		return options, fmt.Errorf("--exclude has the syntax of --public: %w", err)
 	} else if options.Complete, err = video.ParsePublicFiles(upload.AddLiteralPatterns(f.Complete)); err != nil {
@@ -196,7 +196,7 @@ func (p *planner) planTitle(ctx context.Context, entry *importplan.Entry, title 
 	}
 	if refused == nil && previous == nil && title.CheckComplete != nil {
 		if err := title.CheckComplete(ctx); errors.Is(err, discovery.ErrMayBeIncomplete) {
-			refused = newReview("%s: run the command again later, or pass --complete with its name", err)
+			refused = newReview("%s: run the command again later, or, if it is complete, pass --complete with its name or set its action in a plan to import", err)
 		} else if err != nil {
 			return err
 		}

@@ -1,0 +1,59 @@
+package discovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+const (
+	// maxTrackHeaderBytes exceeds an ordinary init segment.
+	maxTrackHeaderBytes = 256 << 10
+	maxCandidateCount   = 5
+)
+
+// checkTracks fails if p, which has only media playlists, lacks video or audio. Neither its name nor its age tells
+// a silent film or a podcast from a rendition whose writer has paused (journal/bugs/import_stores_rendition_of_paused_encoder.md).
+func (w *walker) checkTracks(ctx context.Context, t *tree, p *presentation, presentations []*presentation) error {
+	entry := p.entries[0]
+	if !w.RequiresBothTracks || entry.headerPath == "" {
+		return nil
+	}
+	header, err := w.source.ReadStart(ctx, t.files[entry.headerPath], maxTrackHeaderBytes)
+	if err != nil {
+		return err
+	}
+	var defect string
+	switch kinds := media.ListTrackKinds(header); {
+	case kinds == nil && entry.isEncrypted && isRecent(t.files[entry.path]):
+		defect = "is new, and whose tracks are encrypted"
+	case kinds == nil:
+		return nil
+	case !slices.Contains(kinds, track.Video):
+		defect = "has no video"
+	case !slices.Contains(kinds, track.Audio):
+		defect = "has no audio"
+	default:
+		return nil
+	}
+	return newIncompleteError("no playlist references the media playlist %q, which %s%s", t.directory+entry.path, defect, formatCandidates(t, p, presentations))
+}
+
+// formatCandidates names other media playlists that no playlist references.
+func formatCandidates(t *tree, p *presentation, presentations []*presentation) string {
+	var names []string
+	for _, other := range presentations {
+		if other != p && other.hasOnlyMediaPlaylists() {
+			if names = append(names, t.directory+other.entries[0].path); len(names) == maxCandidateCount {
+				break
+			}
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	return fmt.Sprintf("; its other renditions may be %q", names)
+}

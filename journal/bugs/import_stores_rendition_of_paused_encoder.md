@@ -1,0 +1,20 @@
+# import_stores_rendition_of_paused_encoder
+
+**Found by** a model-run review of [import plans](../import-plan.md#packages-in-progress).
+
+**Symptom** If an encoder paused for over 10 s after `english.m3u8`, `import` stored that audio rendition as the episode, and exited with 0.
+
+**Cause** Only names and a wait told a rendition from a title.
+
+**Fix** A media playlist that nothing references is a title only if its first segment declares video and audio. Otherwise it needs a review, at any age, and the reason names the other unreferenced playlists.
+One with encrypted segments cannot be inspected, and needs a review for its first 24 hours.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse every media playlist without a multivariant one | Exact, but that is ffmpeg's default output. |
+| Refuse those of the last 24 hours | A longer timeout, and it refuses a bucket that was just copied. |
+| **Require video and audio** | Chosen. A rung that has both is the whole programme, like `film_360p.mp4`, and its package later replaces or supersedes it. |
+
+**Test** `TestConcurrentImports/paused`, `TestMediaPlaylistNeedsVideoAndAudio`.
+
+**Cost** One ranged GET for each such playlist. A silent video or a podcast without a multivariant playlist needs `--complete`, or the action `import` in a plan.
