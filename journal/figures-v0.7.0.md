@@ -122,7 +122,7 @@ are from `4fb5415` to `3cf7195`, on an 8-core VM. Ranges are over three seeds, a
 | `overload`; `overload-films`; `overload-episode` | 1,233; 395; 79 | 0 | | |
 | `overload-crowd-disperses`: caches hold a twentieth of the episode, so **92% of the starts are refused** | 473-486 | 0 | | |
 
-In `test/repro/playback/rotating_pause.py`, about 600 viewers had no stall with the default reserve: three runs with another server paused every 4 s, and three with every 15 s.
+In `test/repro/rotating_pause.py`, about 600 viewers had no stall with the default reserve: three runs with another server paused every 4 s, and three with every 15 s.
 
 ## Real segments on capped disks
 

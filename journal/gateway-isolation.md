@@ -7,7 +7,7 @@ Each figure is one run on one machine, so none of this proves what happened in t
 | Candidate | Trial | Result |
 | --- | --- | --- |
 | 30 storage nodes fall silent at once | `gateway-isolation.yaml`: 240 nodes, 6 gateways, 3,100 viewers, 8 cores | No effect: p99 start 0.04 s, no stall. The nodes were paused, so their kernels still acknowledged packets. |
-| An owner is slow, or has no descriptors | `test/repro/playback/impaired_owner.py`: requests reach only healthy gateways | No request failed. The worst p99 was 1.6 s, with an owner that ran for 20 ms of every 800 ms. |
+| An owner is slow, or has no descriptors | `test/repro/impaired_owner.py`: requests reach only healthy gateways | No request failed. The worst p99 was 1.6 s, with an owner that ran for 20 ms of every 800 ms. |
 | A gateway's viewers take its last descriptors | `TestConnectionsBeyondTheLimitOnOpenFilesLeaveAGatewayItsStorageNodes` | **A bug.** |
 
 ## Descriptors

@@ -9,7 +9,7 @@
 **Fix.** A link's checks select their gateway by a hash of the viewer's connection. A failed check is repeated at once with round robin, and after two failed checks all use round robin.
 As before, no check starts over 5.5 s after the last successful one if one has failed since. `/authorize-anywhere` has no key, and keeps round robin.
 
-**Tests.** `TestProxySendsALinksChecksToOneGateway`, and `cold_gateways_end_open_response.py` and `failing_gateway_ends_open_response.py` in `test/repro/leads`. These scripts depend on nginx's timers, so CI does not run them.
+**Tests.** `TestProxySendsALinksChecksToOneGateway`, and `cold_gateways_end_open_response.py` and `failing_gateway_ends_open_response.py` in `test/repro`. These scripts depend on nginx's timers, so CI does not run them.
 
 **Cost.** One more request for each failed check. A first read of over about 2.7 s can still end a response, as with one gateway.
 

@@ -9,7 +9,7 @@ With running gateways, it took 8.8 to 9.3 s.
 
 **Fix.** A gateway sends `X-Accel-Expires: 1`, so nginx revalidates an entry after at most 2 s, and the watch counts a hit as that old.
 
-**Test.** `test/repro/leads/late_cache_hit_outlasts_takedown.py` now begins a response every 0.25 s for as long as nginx has hits. The last ended 13.4 s after the delete before the fix, and 4.4 s after it with the fix.
+**Test.** `test/repro/late_cache_hit_outlasts_takedown.py` now begins a response every 0.25 s for as long as nginx has hits. The last ended 13.4 s after the delete before the fix, and 4.4 s after it with the fix.
 
 **Cost.** A popular link is revalidated every 1 to 2 s instead of every 8 to 9 s.
 

@@ -8,6 +8,6 @@
 
 **Fix.** In an incomplete catalog the registration only reserves the ID, in its own transaction.
 
-**Test.** `TestNodeWithAHighIDDoesNotRestartTheRebuild`, and the script in `test/repro/suspects`.
+**Test.** `TestNodeWithAHighIDDoesNotRestartTheRebuild`, and the script in `test/repro`.
 
 **Cost.** None.

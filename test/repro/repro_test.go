@@ -1,4 +1,4 @@
-// Package repro_test runs the black-box scripts in the directories below it. Each is named after a bug, takes
+// Package repro_test runs the black-box scripts in its directory. Each is named after a bug, takes
 // the executable as its argument, and exits with 0, with 1 if the bug shows, or with 2 after a failed setup.
 package repro_test
 
@@ -27,16 +27,12 @@ func TestScripts(t *testing.T) {
 	}
 	knownIssues, err := os.ReadFile(filepath.Join(testcluster.GetModuleDirectory(), "KNOWN_ISSUES.md"))
 	require.NoError(t, err)
-	paths, err := filepath.Glob("*/*.py")
+	paths, err := filepath.Glob("*.py")
 	require.NoError(t, err)
+	paths = append(paths, "history/run_history.py")
 	executable := testcluster.BuildExecutable(t)
 	for index, path := range paths {
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		if info.Mode()&0o100 == 0 {
-			continue // a library
-		}
-		name := strings.TrimSuffix(info.Name(), ".py")
+		name := strings.TrimSuffix(filepath.Base(path), ".py")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source, err := os.ReadFile(path)
@@ -47,11 +43,8 @@ func TestScripts(t *testing.T) {
 			if strings.Contains(string(source), `environ["PREVIOUS_BINARY"]`) && os.Getenv("PREVIOUS_BINARY") == "" {
 				t.Skip("needs PREVIOUS_BINARY, the absolute path of the executable of v0.7.0")
 			}
-			command := exec.CommandContext(t.Context(), path, executable)
-			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "SOURCE_DIR="+testcluster.GetModuleDirectory(), "PYTHONDONTWRITEBYTECODE=1")
-			if filepath.Dir(path) != "adoption" { // The other harnesses format no directories.
-				command.Env = append(command.Env, "VODSTORE_AUTO_FORMAT=true")
-			}
+			command := exec.CommandContext(t.Context(), "./"+path, executable)
+			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "PYTHONDONTWRITEBYTECODE=1")
 			output, err := command.CombinedOutput()
 			if command.ProcessState.ExitCode() == 1 && strings.Contains(string(knownIssues), "`"+name+"`") {
 				t.Skipf("known issue %s:\n%s", name, output)
