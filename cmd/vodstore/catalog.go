@@ -9,20 +9,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/google/renameio/v2"
 
-	"github.com/sovira/vodstore/internal/fragment/markers"
-	"github.com/sovira/vodstore/internal/metadata/backup"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/server"
-	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -140,130 +133,4 @@ func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []kv.Mem
 		}
 	}
 	return errors.Join(table.Flush(), err)
-}
-
-type catalogBackupCommand struct {
-	catalogFlags `embed:""`
-	File         string `arg:"" type:"path" help:"The backup to write. It is replaced only by a complete backup."`
-}
-
-func (c *catalogBackupCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		if err := markers.AttachOnce(ctx, store, identity); err != nil {
-			return err
-		}
-		return c.writeBackup(ctx, store, identity.ClusterID)
-	})
-}
-
-func (c *catalogBackupCommand) writeBackup(ctx context.Context, store *catalog.Catalog, clusterID string) error {
-	if c.File == "-" {
-		return errors.New("a backup cannot be written to standard output (-), expected the path of a regular file")
-	}
-	path, err := fsync.ResolveOutputPath(c.File)
-	if err != nil {
-		return err
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }() // only a temporary file remains after a failure
-	summary, err := backup.Write(ctx, store, clusterID, file)
-	if err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	if err := fsync.SyncDirectoryEntry(path); err != nil {
-		return err
-	}
-	fmt.Printf("Wrote %d videos (%d keys) to %s.\n", summary.VideoCount, summary.KeyCount, c.File)
-	return nil
-}
-
-type catalogRestoreCommand struct {
-	catalogFlags    `embed:""`
-	File            *os.File `arg:"" help:"The backup to read, or - for standard input."`
-	AcceptOldBackup bool     `help:"Restore a backup that is older than 90 days, although deleted videos may be listed again."`
-}
-
-func (c *catalogRestoreCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		restoreBackup := backup.Restore
-		if c.AcceptOldBackup {
-			restoreBackup = backup.RestoreAnyAge
-		}
-		summary, err := restoreBackup(ctx, store, identity.ClusterID, c.File)
-		if err == nil {
-			err = server.WaitForIncarnation(ctx, identity)
-		}
-		if errors.Is(err, backup.ErrTooOld) {
-			return fmt.Errorf("%w: run vodstore catalog rebuild instead, or pass --accept-old-backup", err)
-		} else if err == nil {
-			fmt.Printf("Restored %d videos as of %s (shard count: %d). Start the other nodes: the controller then recovers later writes from the storage nodes.\n",
-				summary.VideoCount, summary.CreatedAt.Format(time.RFC3339), store.ShardCount())
-		}
-		return err
-	})
-}
-
-type catalogRecoverCommand struct {
-	catalogFlags   `embed:""`
-	AcceptDataLoss bool `help:"Confirm that writes which only the lost members held may disappear."`
-}
-
-func (c *catalogRecoverCommand) Run(ctx context.Context) error {
-	if !c.AcceptDataLoss {
-		return errors.New("forced recovery may lose acknowledged writes: start the missing members if you can, or pass --accept-data-loss")
-	}
-	identity, err := credentials.Load(c.Credentials)
-	if err != nil {
-		return err
-	}
-	if err := server.Recover(ctx, identity); err != nil {
-		return err
-	}
-	if err := server.WaitForIncarnation(ctx, identity); err != nil {
-		return err
-	}
-	fmt.Println("Every shard serves. Start the other nodes: the controller then recovers later writes from the storage nodes.")
-	return nil
-}
-
-type catalogRebuildCommand struct {
-	catalogFlags `embed:""`
-}
-
-func (c *catalogRebuildCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		if err := store.BeginIncarnation(ctx); err != nil {
-			return err
-		}
-		if err := server.WaitForIncarnation(ctx, identity); err != nil {
-			return err
-		}
-		fmt.Println("The controller rebuilds the catalog once the storage nodes answer. Until then no video can be started: see vodstore status.")
-		return nil
-	})
-}
-
-type catalogDeclareLostCommand struct {
-	catalogFlags   `embed:""`
-	Nodes          []string `arg:"" help:"The storage nodes that vodstore status lists as awaited."`
-	AcceptDataLoss bool     `help:"Confirm that writes which only these nodes recorded may be undone."`
-}
-
-func (c *catalogDeclareLostCommand) Run(ctx context.Context) error {
-	if !c.AcceptDataLoss {
-		return errors.New("uploads and deletions that only these nodes recorded will be undone: start the nodes if you can, or pass --accept-data-loss")
-	}
-	return c.useCatalog(func(store *catalog.Catalog, _ *credentials.Credentials) error {
-		if err := store.DeclareNodesLost(ctx, c.Nodes); err != nil {
-			return err
-		}
-		fmt.Printf("The rebuild no longer waits for %s. It retires those that still do not answer: if they return, run vodstore catalog salvage.\n", strings.Join(c.Nodes, ", "))
-		return nil
-	})
 }

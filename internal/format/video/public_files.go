@@ -107,13 +107,6 @@ func newPatternSet(patterns []string) *PublicFiles {
 	return files
 }
 
-func unescapePattern(pattern string) string {
-	if !strings.Contains(pattern, `\`) {
-		return pattern
-	}
-	return escapePattern.ReplaceAllString(pattern, "$1")
-}
-
 // ParseServedFiles returns the files that viewers may fetch: those of a version's stored patterns, except those of denyList.
 func ParseServedFiles(patterns []string, denyList *DenyList) (*PublicFiles, error) {
 	files, err := ParseStoredPublicFiles(patterns)
@@ -172,15 +165,6 @@ func ExcludePatterns(stored, hidden []string) []string {
 	return slices.Concat(included, []string{exclusionSeparator}, excluded)
 }
 
-func countWildcards(patterns []string) (count int) {
-	for _, pattern := range patterns {
-		if hasWildcard(pattern) {
-			count++
-		}
-	}
-	return count
-}
-
 // RestrictPatterns returns stored patterns that select only files of both stored and allowed, without knowing the files.
 // It drops each pattern that allowed, which must have no exclusions, does not certainly cover.
 // An exact path that allowed does not list becomes an equivalent wildcard, for which HasLiteral is false, if the limits permit.
@@ -221,10 +205,6 @@ func (f *PublicFiles) coversPattern(pattern string) bool {
 		pattern = path.Dir(pattern)
 	}
 	return f.Contains(unescapePattern(pattern))
-}
-
-func hasWildcard(pattern string) bool {
-	return strings.ContainsAny(pattern, "*?[") && strings.ContainsAny(escapePattern.ReplaceAllString(pattern, ""), "*?[")
 }
 
 // TruncatePatterns returns the shortest patterns that fit the size limits of a list.
@@ -268,19 +248,4 @@ func (f *PublicFiles) Contains(filePath string) bool {
 		}
 	}
 	return false
-}
-
-// wildcard is a valid pattern with its literal prefix and suffix, which reject most names faster than path.Match.
-type wildcard struct{ pattern, prefix, suffix string }
-
-func newWildcard(pattern string) wildcard {
-	return wildcard{pattern, pattern[:strings.IndexAny(pattern, `*?[\`)], pattern[strings.LastIndexAny(pattern, `*?]\`)+1:]}
-}
-
-func (w *wildcard) matches(name string) bool {
-	if !strings.HasPrefix(name, w.prefix) || !strings.HasSuffix(name, w.suffix) {
-		return false
-	}
-	isMatch, _ := path.Match(w.pattern, name)
-	return isMatch
 }
