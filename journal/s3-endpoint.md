@@ -43,7 +43,7 @@ With `-http_persistent` it closes with unread responses, so its kernel resets th
 
 ## A delete during the first commit
 
-A tester deleted all objects while the first commit ran. The deletes found no video, and the commit's condition covered only the video, so it published them. Now the later of the two log entries finds the other: a commit checks for its entry after it has logged its list, and a delete aborts the upload of a logged list.
+An independent test deleted all objects while the first commit ran. The deletes found no video, and the commit's condition covered only the video, so it published them. Now the later of the two log entries finds the other: a commit checks for its entry after it has logged its list, and a delete aborts the upload of a logged list.
 
 ## Speed
 

@@ -56,7 +56,7 @@ The real mirror runs between two catalogs in virtual time, with lost, repeated a
 - A conflict was reported only in a response, which could be lost. It is now in the change log.
 - A hide on the new primary that found the file hidden left no trace, so the merge applied an earlier publish of the former one. Such takedowns are now committed once after a promotion.
 
-A tester found that a delete or purge on the former primary was lost if an upload had followed it and the new primary had changed a setting. Real clusters found one more: a mirrored delete did not store its order, so the video counted as erased.
+An independent test found that a delete or purge on the former primary was lost if an upload had followed it and the new primary had changed a setting. Real clusters found one more: a mirrored delete did not store its order, so the video counted as erased.
 Of 20 schedules, 5 fail without the order of snapshots, 16 without the fence, and 19 if `--wait-mirrored` ignores pending videos.
 
 ## Restrictions after the selection of a version

@@ -32,7 +32,7 @@ The availability is in the current record for the same reason: a lookup, a listi
 The adoption review proposed that an undelete leaves old links invalid by default. It was not built that way. Stream tokens and MP4 links name the version, so they would work again in any case,
 and whoever undoes a wrong script wants the posters and links on the site to return. To revoke links, upload the video again or retire the signing key.
 
-The first design had one number in the record, up to which links were restored. A tester showed that a repeated delete after a rebuild then ended valid links.
+The first design had one number in the record, up to which links were restored. An independent test showed that a repeated delete after a rebuild then ended valid links.
 An undelete now records the time in which another video may have had the ID, and only links of that time are refused. Beyond four such gaps, the oldest two are joined.
 
 ## What the rebuild needed

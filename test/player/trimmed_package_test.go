@@ -22,7 +22,7 @@ func openTrimmedPackage(t *testing.T, options string) (contentByPath map[string]
 	require.NoError(t, err)
 	files, err := hlspackage.ListFiles(archive, archive.Size())
 	require.NoError(t, err)
-	directory, err := hlspackage.Open(archive, files)
+	directory, err := hlspackage.Open(archive, files, "")
 	require.NoError(t, err)
 	contentByPath = map[string]string{}
 	for _, file := range directory.Files {

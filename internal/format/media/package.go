@@ -49,7 +49,7 @@ func layOutArchive(source io.ReaderAt, size int64, entryPath string) (layout, er
 	for _, file := range candidates {
 		file.IsExcludedAsEntry = isHidden(file)
 	}
-	directory, err := hlspackage.OpenWithEntry(source, files, entryPath)
+	directory, err := hlspackage.Open(source, files, entryPath)
 	if err != nil {
 		return layout{}, err
 	}

@@ -22,9 +22,9 @@ func (s *Service) updateFileWarnings(ctx context.Context, record *api.Video) {
 	if err != nil || len(stored.Patterns)+len(stored.GetDenyList().Entries) == 0 || placement.GetPublicVersion().String() != record.Version {
 		return
 	}
-	files, err := s.readPackageFiles(ctx, placement)
+	files, err := s.readMarkedFiles(ctx, placement, stored)
 	selected, parseErr := video.ParseStoredPublicFiles(stored.Patterns)
-	if err != nil || parseErr != nil || files.applyPatterns(stored.Patterns, stored.GetDenyList()) != nil {
+	if err != nil || parseErr != nil {
 		return
 	}
 	warnings := slices.Clone(record.Warnings)

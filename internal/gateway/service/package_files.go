@@ -43,6 +43,15 @@ func (s *Service) readPackageFiles(ctx context.Context, placement *video.Placeme
 	return files, err
 }
 
+// readMarkedFiles is readPackageFiles followed by applyPatterns with the stored patterns and deny list.
+func (s *Service) readMarkedFiles(ctx context.Context, placement *video.Placement, stored *catalog.VersionPatterns) (*packageFiles, error) {
+	files, err := s.readPackageFiles(ctx, placement)
+	if err != nil {
+		return nil, err
+	}
+	return files, files.applyPatterns(stored.Patterns, stored.GetDenyList())
+}
+
 // repeatAfterMove calls read again while it finds too few fragments and the catalog has a later placement.
 func (s *Service) repeatAfterMove(ctx context.Context, placement *video.Placement, read func(*video.Placement) error) error {
 	for {

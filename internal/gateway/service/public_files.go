@@ -19,10 +19,7 @@ func (s *Service) ListPublicFiles(ctx context.Context, id string) (*api.PublicFi
 	if err != nil {
 		return nil, err
 	}
-	files, err := s.readPackageFiles(ctx, placement)
-	if err == nil {
-		err = files.applyPatterns(stored.Patterns, stored.GetDenyList())
-	}
+	files, err := s.readMarkedFiles(ctx, placement, stored)
 	if err != nil {
 		return nil, err
 	}

@@ -32,10 +32,7 @@ func (s *Service) GetSettings(ctx context.Context, id string) (*api.VideoSetting
 	if len(stored.Patterns)+len(settings.HiddenPatterns) == 0 {
 		return settings, nil
 	}
-	files, err := s.readPackageFiles(ctx, placement)
-	if err == nil {
-		err = files.applyPatterns(stored.Patterns, stored.GetDenyList())
-	}
+	files, err := s.readMarkedFiles(ctx, placement, stored)
 	if err != nil {
 		return nil, err
 	}

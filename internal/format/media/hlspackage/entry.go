@@ -11,7 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
-// CheckEntry returns the error of OpenWithEntry if that cannot select an entry. It reads only playlists.
+// CheckEntry returns the error of Open if that cannot select an entry. It reads only playlists.
 func CheckEntry(source io.ReaderAt, files []*File, entryPath string) error {
 	_, _, _, err := newValidator(source, files).selectEntries(entryPath)
 	return err

@@ -50,13 +50,8 @@ func newValidator(source io.ReaderAt, files []*File) *validator {
 	return v
 }
 
-// Open validates the files of an archive.
-func Open(source io.ReaderAt, files []*File) (*Directory, error) {
-	return OpenWithEntry(source, files, "")
-}
-
-// OpenWithEntry serves the playlist or MPD at entryPath. If that is empty, the entry must be unambiguous.
-func OpenWithEntry(source io.ReaderAt, files []*File, entryPath string) (*Directory, error) {
+// Open validates the files of an archive, and serves the playlist or MPD at entryPath. If that is empty, the entry must be unambiguous.
+func Open(source io.ReaderAt, files []*File, entryPath string) (*Directory, error) {
 	return newValidator(source, files).openDirectory(entryPath)
 }
 

@@ -160,7 +160,7 @@ func TestLadderIsAValidPackage(t *testing.T) {
 	source := NewVideo(loadScenario(t, "hard-disk-ladder"), "ladder", time.Minute).OpenSource()
 	files, err := hlspackage.ListFiles(source, source.Size())
 	require.NoError(t, err)
-	directory, err := hlspackage.Open(source, files)
+	directory, err := hlspackage.Open(source, files, "")
 	require.NoError(t, err)
 	require.Empty(t, directory.Warnings)
 	require.Equal(t, 15, directory.SegmentCount)
