@@ -97,6 +97,13 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 		config.PrepareProcess = func(process *localcluster.Process) error { return disks.mountDisk(ctx, process) }
 		defer disks.unmountAll(logger)
 	}
+	if len(s.Cluster.GatewayCPUs) > 0 {
+		restoreAffinity, err := pinGateways(ctx, s.Cluster.GatewayCPUs, &config)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = restoreAffinity() }() // The same call has just succeeded.
+	}
 	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))
 	logger.Info("starting a local cluster", "storage_nodes", config.StorageNodes, "policy", config.Policy, "logs", filepath.Join(directory, "logs"))
 	local, err := localcluster.Start(ctx, config)

@@ -60,6 +60,10 @@ type Scenario struct {
 type Cluster struct {
 	Policy   string `yaml:"policy"`
 	Gateways int    `yaml:"gateways"`
+	// GatewayCPUs pins each gateway to the CPU with this index among those of the benchmark. Gateways that share one are slower.
+	GatewayCPUs []int `yaml:"gateway_cpus"`
+	// LeastRequests makes the load balancer select the one of two random gateways that has fewer requests in progress.
+	LeastRequests bool `yaml:"least_requests"`
 	// Zones is the number of zones, zone-0 and so on, to which the storage nodes belong in turn; 0 means none.
 	Zones int `yaml:"zones"`
 	// CacheFraction is each gateway's cache size as a fraction of the catalog's bytes.

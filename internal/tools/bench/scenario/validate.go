@@ -98,6 +98,9 @@ func (s *Scenario) Validate() error {
 	checkRange(&p, "duration", s.Duration, time.Second, maxDuration)
 	checkRange(&p, "load", s.Load, 0.001, maxLoad)
 	checkRange(&p, "cluster.gateways", s.Cluster.Gateways, 1, 100)
+	if cpus := s.Cluster.GatewayCPUs; len(cpus) > 0 {
+		p.require(len(cpus) == s.Cluster.Gateways && slices.Min(cpus) >= 0, "cluster.gateway_cpus is %v, expected an index from 0 for each of %d gateways", cpus, s.Cluster.Gateways)
+	}
 	checkRange(&p, "cluster.zones", s.Cluster.Zones, 0, len(s.ListInjections()))
 	checkRange(&p, "cluster.cache_fraction", s.Cluster.CacheFraction, 0, 1)
 	checkRange(&p, "cluster.gateway_memory_share", s.Cluster.GatewayMemoryShare, 0, 1)

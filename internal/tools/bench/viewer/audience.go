@@ -46,11 +46,12 @@ type Audience struct {
 	PlaybackPaths map[string]string
 	Recorder      *report.Recorder
 
-	httpClient  *http.Client
-	dial        func(ctx context.Context, network, address string) (net.Conn, error) // replaced by tests
-	isEjected   []atomic.Bool                                                        // indexed like Gateways
-	buffers     sync.Pool
-	sharedCache *otter.Cache[segmentKey, struct{}]
+	httpClient    *http.Client
+	dial          func(ctx context.Context, network, address string) (net.Conn, error) // replaced by tests
+	isEjected     []atomic.Bool                                                        // indexed like Gateways
+	requestCounts []atomic.Int32                                                       // in progress, indexed like Gateways
+	buffers       sync.Pool
+	sharedCache   *otter.Cache[segmentKey, struct{}]
 }
 
 // Play starts each session at its arrival time, however the earlier ones fare, and returns when
@@ -69,7 +70,7 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 			}
 		})
 	}
-	a.isEjected = make([]atomic.Bool, len(a.Gateways))
+	a.isEjected, a.requestCounts = make([]atomic.Bool, len(a.Gateways)), make([]atomic.Int32, len(a.Gateways))
 	for index := range a.Gateways {
 		group.Go(func() { a.monitorGateway(ctx, index) })
 	}
@@ -82,7 +83,7 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 			rung: session.Rung, intendedRung: session.Rung, adaptation: adaptation.NewPlayer(session), linkDelay: session.TransferTime,
 		}
 		current.random = rand.New(rand.NewPCG(uint64(index), uint64(session.Arrival)))
-		current.selectRandomGateway()
+		current.gatewayIndex.Store(a.selectGateway())
 		group.Go(func() {
 			if session.Player.OwnConnections {
 				current.client = a.newHTTPClient()

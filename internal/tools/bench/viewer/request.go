@@ -93,20 +93,34 @@ func (a *Audience) fetchPath(ctx context.Context, client *http.Client, gateway, 
 	}
 }
 
-func (v *viewer) selectRandomGateway() { v.gatewayIndex.Store(rand.Uint32N(uint32(len(v.Gateways)))) }
+// selectGateway balances like nginx's "random" or, with Cluster.LeastRequests, its "random two least_conn".
+func (a *Audience) selectGateway() uint32 {
+	count := uint32(len(a.Gateways))
+	first := rand.Uint32N(count)
+	if !a.Scenario.Cluster.LeastRequests || count == 1 {
+		return first
+	}
+	first, second := a.replaceEjected(first), a.replaceEjected((first+1+rand.Uint32N(count-1))%count)
+	if a.requestCounts[second].Load() < a.requestCounts[first].Load() {
+		return second
+	}
+	return first
+}
 
 // retry calls attempt until it succeeds or ctx ends. A failure moves the viewer to the next gateway of
 // a random cycle, as a load balancer spreads retries. After a round of all gateways it waits. A start
 // is not retried after a refusal or after one round.
 func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway string) error) error {
 	if v.session.Player.AnyGateway {
-		v.selectRandomGateway()
+		v.gatewayIndex.Store(v.selectGateway())
 	}
 	var cycle []int
 	for attemptCount := 1; ; attemptCount++ {
 		gatewayIndex := v.replaceEjected(v.gatewayIndex.Load())
 		v.gatewayIndex.Store(gatewayIndex)
+		v.requestCounts[gatewayIndex].Add(1)
 		err := attempt(v.Gateways[gatewayIndex])
+		v.requestCounts[gatewayIndex].Add(-1)
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
