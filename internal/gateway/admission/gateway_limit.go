@@ -14,6 +14,8 @@ const (
 	saturatedShare, sampleWindow = 0.7, 30
 	// throughputShare of the saturated throughput may be committed. The rest refills buffers.
 	throughputShare = 0.92
+	// limitMargin covers the starts that arrive before other gateways have learned that the limit is reached.
+	limitMargin = 1.01
 	// Afterwards the limit doubles in relaxationFactor times the saturation's duration, or at most maxRelaxationTime.
 	relaxationFactor, maxRelaxationTime = 6, 2 * time.Minute
 )
@@ -60,6 +62,13 @@ func (c *Controller) IsSaturated() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.gatewayLimit.isSaturated()
+}
+
+// IsAtGatewayLimit reports whether the gateway's processors or memory leave no room for the next few starts.
+func (c *Controller) IsAtGatewayLimit() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.config.Enabled && limitMargin*(c.config.Tracker.GetRequestRates().Committed+1) > c.gatewayLimit.computeMaxRate(c.config.Now())
 }
 
 // RecordBacklog notes how many tasks wait for the gateway's processors or memory, and how long network events do.

@@ -46,9 +46,8 @@ type Delegate struct {
 type delegateKey struct{}
 
 // addDelegate changes nothing if the sender is unknown, or of a release that reads nothing itself.
-func (f *Forwarder) addDelegate(writer http.ResponseWriter, request *http.Request) (http.ResponseWriter, *http.Request) {
+func addDelegate(writer http.ResponseWriter, request *http.Request, sender *peer) (http.ResponseWriter, *http.Request) {
 	requestID, err := strconv.ParseUint(request.Header.Get(requestIDHeader), 10, 64)
-	sender := (*f.peers.Load())[newGatewayID(request.Header.Get(senderHeader))]
 	if err != nil || sender == nil || sender.queries == nil {
 		return writer, request
 	}

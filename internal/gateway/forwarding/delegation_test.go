@@ -26,10 +26,10 @@ func TestOwnerKeepsTheWindowAndTheBodyIfTheSenderIsSilent(t *testing.T) {
 	defer owner.queryClient.Close()
 	owner.SetNodes([]cluster.Node{{Name: "sender", Role: cluster.RoleGateway, Address: silent.Addr().String()}})
 
-	recorder := httptest.NewRecorder()
-	_, request := owner.addDelegate(recorder, &http.Request{Header: http.Header{senderHeader: {"sender"}}})
+	recorder, sender := httptest.NewRecorder(), (*owner.peers.Load())[newGatewayID("sender")]
+	_, request := addDelegate(recorder, &http.Request{Header: http.Header{senderHeader: {"sender"}}}, sender)
 	require.Nil(t, GetDelegate(request.Context()), "an earlier release offers no read")
-	writer, request := owner.addDelegate(recorder, &http.Request{Header: http.Header{senderHeader: {"sender"}, requestIDHeader: {"1"}}})
+	writer, request := addDelegate(recorder, &http.Request{Header: http.Header{senderHeader: {"sender"}, requestIDHeader: {"1"}}}, sender)
 	delegate, window := GetDelegate(request.Context()), &fetch.PortableWindow{End: 2}
 	for range 2 {
 		result, err := delegate.Read(t.Context(), ReadOrder{Assignment: &fetch.Assignment{Window: window}})

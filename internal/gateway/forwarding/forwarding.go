@@ -7,6 +7,7 @@
 package forwarding
 
 import (
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,7 @@ type Condition uint8
 // The conditions, from best to worst. Gateways of different releases exchange these values.
 const (
 	Healthy Condition = iota
-	// Congested means that reads or responses wait for the gateway's own memory, CPU or network.
+	// Congested means that reads or responses wait for the gateway's own memory or network.
 	Congested
 	// MetadataUnreachable means that the gateway cannot open a version, and might not know of a delete.
 	MetadataUnreachable
@@ -54,12 +55,14 @@ type Forwarder struct {
 	runs    *otter.Cache[uint64, run]
 	adopted *otter.Cache[uint64, struct{}]
 
+	load loadMonitor
+
 	// ServeReads sets reader and queryClient.
 	reader          *fetch.Reader
 	queryClient     *transport.Client
 	pendingRequests sync.Map // *pendingRequest by its ID
 
-	forwardedRequests, forwardedBytes, delegatedBytes, fallbacks, heartbeats prometheus.Counter
+	forwardedRequests, forwardedStarts, forwardedBytes, delegatedBytes, fallbacks, heartbeats prometheus.Counter
 }
 
 // New returns a Forwarder that knows no other gateway.
@@ -71,11 +74,18 @@ func New(config Config) *Forwarder {
 		Config: config, id: newGatewayID(config.Name), runs: newStreamCache[run](), adopted: newStreamCache[struct{}](),
 		transport:         newTransport(config.Client.Transport.(*http.Transport)),
 		forwardedRequests: newCounter("forwarded_requests_total", "Requests sent to the gateway that owns their stream."),
+		forwardedStarts:   newCounter("forwarded_starts_total", "Starts sent to a gateway with more CPU time."),
 		forwardedBytes:    newCounter("forwarded_bytes_total", "Body bytes relayed from the owners of streams."),
 		delegatedBytes:    newCounter("delegated_bytes_total", "Body bytes of forwarded requests that this gateway obtained itself, as their owners ordered."),
 		fallbacks:         newCounter("forwarding_fallbacks_total", "Forwarded requests that this gateway then answered itself."),
 		heartbeats:        newCounter("forwarding_heartbeats_total", "Heartbeats sent to silent or failed gateways."),
 	}
 	f.peers.Store(new(map[gatewayID]*peer))
+	f.load.current.Store(&ownLoad{})
+	newGauge := func(name, help string, getValue func(*ownLoad) float64) {
+		promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return getValue(f.load.current.Load()) })
+	}
+	newGauge("wakeup_delay_seconds", "Mean wait for a processor in the last second.", func(own *ownLoad) float64 { return own.delay.Seconds() })
+	newGauge("offloaded_streams_ratio", "Share of this gateway's streams that it leaves to others for lack of CPU time.", func(own *ownLoad) float64 { return float64(own.minRank) / math.MaxUint8 })
 	return f
 }

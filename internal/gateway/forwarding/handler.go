@@ -3,6 +3,7 @@ package forwarding
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -18,6 +19,8 @@ const (
 	senderHeader    = "Vodstore-Sender"
 	conditionHeader = "Vodstore-Condition" // the sender's
 	handoverHeader  = "Vodstore-Handover"  // in a response, asks the sender to adopt the stream
+	loadHeader      = "Vodstore-Load"      // a loadReport, in both directions
+	refusalHeader   = "Vodstore-Refusal"   // with statusDeclined, the resource of a RefusalError
 	// requestIDHeader offers to read the body, and names the request in ReadOrders. A response whose body
 	// the sender has read has delegatedLengthHeader in place of Content-Length.
 	requestIDHeader       = "Vodstore-Request-Id"
@@ -28,7 +31,7 @@ const (
 // ErrDeclined leaves a forwarded request to its sender.
 var ErrDeclined = errors.New("the stream's owner does not serve the request")
 
-// Handle serves forwarded requests on mux while isReady. serve must call Accept. Any error of it
+// Handle serves forwarded requests on mux while isReady. serve must call Accept for a running stream. Any error of it
 // declines the request, so a viewer gets errors only from the gateway that it asked.
 func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(http.ResponseWriter, *http.Request) error) {
 	heartbeatProcedure.Handle(mux, func(context.Context, *control.Empty) (*control.Empty, error) {
@@ -38,11 +41,21 @@ func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(h
 		return &control.Empty{}, nil
 	})
 	mux.HandleFunc("GET "+forwardPath, func(writer http.ResponseWriter, request *http.Request) {
+		f.load.requestCount.Add(1)
+		f.load.exchangeCount.Add(1)
+		sender := (*f.peers.Load())[newGatewayID(request.Header.Get(senderHeader))]
+		if report := request.Header[loadHeader]; sender != nil && report != nil { // Another sender would pass the header to the viewer.
+			sender.recordLoad(report)
+			writer.Header()[loadHeader] = f.load.current.Load().header
+		}
 		var err error
 		if request.URL, err = url.ParseRequestURI(request.Header.Get(uriHeader)); err != nil || !isReady() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
-		} else if serve(f.addDelegate(writer, request)) != nil {
-			clear(writer.Header())
+		} else if err := serve(addDelegate(writer, request, sender)); err != nil {
+			maps.DeleteFunc(writer.Header(), func(name string, _ []string) bool { return name != loadHeader })
+			if refusal, isRefused := errors.AsType[RefusalError](err); isRefused {
+				writer.Header().Set(refusalHeader, string(refusal.Resource))
+			}
 			writer.WriteHeader(statusDeclined)
 		}
 	})

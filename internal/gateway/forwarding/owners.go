@@ -15,10 +15,12 @@ import (
 // token, where they are the 13th and 14th. It can then hash all requests of the stream alike.
 const BalancerKeyHeader = "Vodstore-Balancer-Key"
 
-// A stream ID is, from its highest bit: the balancer key, the owner's gatewayID, and random bits.
+// A stream ID is, from its highest bit: the balancer key, the owner's gatewayID, and random bits. The
+// first 8 of those are its rank, in whose order streams leave an owner that lacks CPU time.
 const (
 	gatewayIDBits = 20
 	randomBits    = 32
+	rankShift     = randomBits - 8
 )
 
 const (
@@ -43,7 +45,8 @@ func (f *Forwarder) NewStreamID(start *http.Request) uint64 {
 	if decoded, err := base64.RawURLEncoding.DecodeString(start.Header.Get(BalancerKeyHeader) + "A"); err == nil && len(decoded) == 2 {
 		balancerKey = uint64(binary.BigEndian.Uint16(decoded) >> 4)
 	}
-	return (balancerKey<<gatewayIDBits|uint64(f.id))<<randomBits | uint64(rand.Uint32())
+	lowest := uint64(f.load.current.Load().minRank) << rankShift
+	return (balancerKey<<gatewayIDBits|uint64(f.id))<<randomBits | (lowest + rand.Uint64N(1<<randomBits-lowest))
 }
 
 // Route leads to the other gateway that owns a stream.
@@ -54,6 +57,7 @@ type Route struct {
 
 // RouteRequest is for a request from a viewer. isRemote is false if this gateway has started the stream, or is its successor.
 func (f *Forwarder) RouteRequest(streamID uint64) (_ Route, isRemote bool) {
+	f.load.requestCount.Add(1)
 	owner := f.findOwner(streamID)
 	if owner == nil {
 		f.runs.Invalidate(streamID)
@@ -61,20 +65,25 @@ func (f *Forwarder) RouteRequest(streamID uint64) (_ Route, isRemote bool) {
 	return Route{owner, streamID}, owner != nil
 }
 
-// findOwner returns nil for this gateway. While the gateway that started a stream is unavailable,
-// rendezvous hashing selects the same successor on all gateways that agree on which ones are up.
+// findOwner returns nil for this gateway. While the gateway that started a stream is down or does not accept its
+// rank, rendezvous hashing selects the same successor on all gateways that agree on which ones do.
 func (f *Forwarder) findOwner(streamID uint64) (owner *peer) {
 	starterID, peers := gatewayID(streamID>>randomBits%(1<<gatewayIDBits)), *f.peers.Load()
-	if starterID == f.id {
+	own, rank := f.load.current.Load(), uint8(streamID>>rankShift)
+	acceptsRank := rank >= own.minRank || !own.lacksAffinity
+	if starterID == f.id && acceptsRank {
 		return nil
 	}
-	if starter := peers[starterID]; starter != nil && starter.isUp() {
+	if starter := peers[starterID]; starter != nil && starter.acceptsRank(rank) {
 		return starter
 	}
 	key := binary.BigEndian.AppendUint64(nil, streamID)
-	highest := xxh3.HashSeed(key, uint64(f.id))
+	var highest uint64
+	if acceptsRank {
+		highest = xxh3.HashSeed(key, uint64(f.id))
+	}
 	for id, candidate := range peers {
-		if score := xxh3.HashSeed(key, uint64(id)); score > highest && candidate.isUp() {
+		if score := xxh3.HashSeed(key, uint64(id)); score > highest && candidate.acceptsRank(rank) {
 			owner, highest = candidate, score
 		}
 	}

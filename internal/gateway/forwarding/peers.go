@@ -41,6 +41,8 @@ type peer struct {
 	mutex                 sync.Mutex // guards the following fields, and is never held during a call
 	isDown, hasRetryTimer bool
 	answeredAt, slowAt    time.Time
+	load                  loadReport
+	loadReportedAt        time.Time
 }
 
 // SetNodes replaces the known gateways. Calls must not overlap.

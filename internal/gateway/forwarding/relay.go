@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -21,7 +22,7 @@ const (
 	// what saturated disks are late with would only add to their load.
 	responseTimeout = 80 * time.Second
 	// livenessInterval separates the checks of an owner after the first, while a request waits for it.
-	livenessInterval = 1500 * time.Millisecond
+	livenessInterval = 500 * time.Millisecond
 	// idleTimeout ends a transfer that has not progressed by progressBytes.
 	idleTimeout   = 3 * time.Second
 	progressBytes = 64 << 10
@@ -33,18 +34,24 @@ const (
 
 // viewerHeaders are those that a playback response depends on.
 var viewerHeaders = []string{
-	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri", "Prefer", "Via", "Cdn-Loop",
+	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri", "Prefer", "Via", "Cdn-Loop", "User-Agent",
 	"Cmcd-Request", "Cmcd-Object", "Cmcd-Status", "Cmcd-Session",
 }
 
 // Relay reports whether it has answered request with the response of the stream's owner. Otherwise
 // it has written nothing, and the caller answers. own is the condition of this gateway.
 func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, route Route, own Condition) bool {
-	owner, streamID := route.owner, route.streamID
-	if _, isAdopted := f.adopted.GetIfPresent(streamID); own != MetadataUnreachable && (isAdopted || owner.isBypassed()) {
+	if _, isAdopted := f.adopted.GetIfPresent(route.streamID); own != MetadataUnreachable && (isAdopted || route.owner.isBypassed()) {
 		return false
 	}
 	f.forwardedRequests.Inc()
+	f.load.exchangeCount.Add(1)
+	return f.relayResponse(writer, request, route, own) == nil
+}
+
+// relayResponse has written nothing if it fails.
+func (f *Forwarder) relayResponse(writer http.ResponseWriter, request *http.Request, route Route, own Condition) error {
+	owner, streamID := route.owner, route.streamID
 	body := f.Sender.NewBody()
 	defer body.Release()
 	status, header, err := f.fetchResponse(owner, request, own, &body)
@@ -54,7 +61,7 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, rou
 		}
 		f.fallbacks.Inc()
 		go owner.checkLiveness()
-		return false
+		return err
 	}
 	if header.Get(handoverHeader) != "" {
 		f.adopted.Set(streamID, struct{}{})
@@ -64,7 +71,7 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, rou
 	maps.Copy(writer.Header(), header)
 	writer.WriteHeader(status)
 	body.Transmit(writer, request)
-	return true
+	return nil
 }
 
 // fetchResponse receives a whole response. The owner's failure therefore never truncates the
@@ -91,6 +98,8 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 	if received.StatusCode < http.StatusBadRequest || received.StatusCode == statusDeclined {
 		owner.recordAnswer()
 	}
+	owner.recordLoad(received.Header[loadHeader])
+	delete(received.Header, loadHeader)
 	status, size, source := received.StatusCode, int(received.ContentLength), io.Reader(received.Body)
 	switch delegatedLength := received.Header[delegatedLengthHeader]; {
 	case status < http.StatusBadRequest && delegatedLength != nil:
@@ -104,6 +113,8 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 		return status, received.Header, nil
 	case status < http.StatusBadRequest && source == http.NoBody:
 		return status, received.Header, nil
+	case status == statusDeclined && received.Header[refusalHeader] != nil:
+		return 0, nil, RefusalError{api.Resource(received.Header.Get(refusalHeader))}
 	case status >= http.StatusBadRequest || size < 0:
 		return 0, nil, ErrDeclined
 	}
@@ -137,7 +148,7 @@ func receiveBody(owner *peer, source io.Reader, size int, timeout *time.Timer) (
 }
 
 func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Condition, requestID uint64) *http.Request {
-	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, conditionHeader: {strconv.Itoa(int(own))}, "User-Agent": nil}
+	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, conditionHeader: {strconv.Itoa(int(own))}, loadHeader: f.load.current.Load().header, "User-Agent": nil}
 	if f.reader != nil {
 		header[requestIDHeader] = []string{strconv.FormatUint(requestID, 10)}
 	}

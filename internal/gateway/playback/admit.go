@@ -11,15 +11,14 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/admission"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-// admitStart returns a problem unless the stream fits, now or under the next plan.
-func (s *Server) admitStart(ctx context.Context, header http.Header, placement *video.Placement) error {
+// admitStart returns a forwarding.RefusalError unless the stream fits, now or under the next plan.
+func (s *Server) admitStart(ctx context.Context, placement *video.Placement) error {
 	if s.lacksDescriptors.Load() {
-		header.Set("Connection", "close")
-		s.recordRefusal(header, api.ResourceDescriptors)
-		return api.NewProblem(http.StatusServiceUnavailable, "this gateway has no capacity for another stream: it uses over %.0f%% of its limit on open files", 100*maxDescriptorShare)
+		return forwarding.RefusalError{Resource: api.ResourceDescriptors}
 	}
 	hold := s.admission.Admit(placement)
 	if hold == nil {
@@ -34,19 +33,28 @@ func (s *Server) admitStart(ctx context.Context, header http.Header, placement *
 	if s.admission.AdmitHeld(hold) {
 		return nil
 	}
-	s.recordRefusal(header, hold.Resource)
-	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream: %s", placement.ID, hold.Resource.Describe())
+	return forwarding.RefusalError{Resource: hold.Resource}
 }
 
-func (s *Server) recordRefusal(header http.Header, lacking api.Resource) {
+// isFull reports whether this gateway's own resources allow no start.
+func (s *Server) isFull() bool { return s.lacksDescriptors.Load() || s.admission.IsAtGatewayLimit() }
+
+// refuseStart counts a refusal, and returns its problem.
+func (s *Server) refuseStart(header http.Header, videoID string, lacking api.Resource) error {
 	s.metrics.refusals.Inc()
 	s.recordShortage(lacking)
 	// A random delay keeps refused viewers from returning together.
 	header.Set("Retry-After", strconv.Itoa(2+rand.IntN(4)))
+	if lacking == api.ResourceDescriptors {
+		header.Set("Connection", "close")
+		return api.NewProblem(http.StatusServiceUnavailable, "this gateway has no capacity for another stream: it uses over %.0f%% of its limit on open files", 100*maxDescriptorShare)
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream: %s", videoID, lacking.Describe())
 }
 
-// SampleBacklog shows admission the queues inside this process, until ctx ends.
+// SampleBacklog shows admission and the other gateways the queues inside this process, until ctx ends.
 func (s *Server) SampleBacklog(ctx context.Context) {
+	go s.Forwarder.MonitorLoad(ctx, s.isFull)
 	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	wait.Repeat(ctx, admission.SampleInterval, func() {
 		runtimemetrics.Read(runnable)

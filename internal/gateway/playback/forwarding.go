@@ -53,6 +53,24 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 	return s.serve(writer, request, true)
 }
 
+// routeStart lets a gateway with more CPU time answer a start, if there is one.
+func (s *Server) routeStart(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time, isForwarded bool) (err error) {
+	if isForwarded && s.isFull() {
+		return forwarding.ErrDeclined
+	}
+	var isRelayed bool
+	if condition := s.getCondition(claims.ID, maxSenderPollAge); !isForwarded && request.Method == http.MethodGet && condition != forwarding.MetadataUnreachable {
+		isRelayed, err = s.Forwarder.RelayStart(writer, request, condition)
+	}
+	if !isRelayed && err == nil {
+		err = versions.RepeatAfterRemoval(func() error { return s.startStream(writer, request, claims, now, isForwarded) })
+	}
+	if refusal, isRefused := errors.AsType[forwarding.RefusalError](err); isRefused && !isForwarded {
+		return s.refuseStart(writer.Header(), claims.ID, refusal.Resource)
+	}
+	return err
+}
+
 // routeToOwner reports whether this gateway is to serve a request of a running stream. If not, it
 // has relayed the response of the stream's owner, or returns an error, which declines a forwarded request.
 func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, resourcePath string, isForwarded bool) (isLocal bool, err error) {
@@ -100,7 +118,7 @@ func (s *Server) getCondition(videoID string, maxPollAge time.Duration) forwardi
 	switch {
 	case !s.Versions.Takedowns.IsCurrent(videoID, maxPollAge):
 		return forwarding.MetadataUnreachable
-	case s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit() || s.Sender.IsOverloaded():
+	case s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit():
 		return forwarding.Congested
 	}
 	return forwarding.Healthy

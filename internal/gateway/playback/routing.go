@@ -82,7 +82,7 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 		return nil, err
 	}
 	if resourcePath == "" {
-		return nil, versions.RepeatAfterRemoval(func() error { return s.startStream(writer, request, claims, now) })
+		return nil, s.routeStart(writer, request, claims, now, isForwarded)
 	}
 	access.lease.Reference = claims.Reference
 	if isLocal, err := s.routeToOwner(guard, request, claims, resourcePath, isForwarded); !isLocal {

@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -15,10 +16,16 @@ import (
 )
 
 // startStream is the only request that admission may refuse.
-func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time) error {
+func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time, isForwarded bool) error {
 	s.Versions.CatalogLookups.Inc()
-	placement, err := s.getAvailableVideo(request.Context(), claims)
-	if errors.Is(err, kv.ErrUnavailable) && request.Context().Err() == nil {
+	lookupContext := request.Context()
+	if isForwarded { // Only the sender can start without a majority of the metadata members.
+		var cancel context.CancelFunc
+		lookupContext, cancel = context.WithTimeout(lookupContext, forwardedLookupTimeout)
+		defer cancel()
+	}
+	placement, err := s.getAvailableVideo(lookupContext, claims)
+	if errors.Is(err, kv.ErrUnavailable) && !isForwarded && request.Context().Err() == nil {
 		s.recordShortage(api.ResourceMetadata)
 	}
 	if err != nil {
@@ -37,7 +44,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 	if err := s.checkHomesAreReachable(placement); err != nil {
 		return err
 	}
-	if err := s.admitStart(request.Context(), header, placement); err != nil {
+	if err := s.admitStart(request.Context(), placement); err != nil {
 		return err
 	}
 	version, err := s.Versions.OpenPlacement(request.Context(), placement, now)

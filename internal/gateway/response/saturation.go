@@ -16,8 +16,6 @@ const (
 	saturationHoldTime = 2 * time.Second
 	// A lead of overloadSampleCount outlasts a burst of requests or a garbage collection.
 	overloadSampleCount = 6
-	// From overloadDelay, the several wake-ups of each request make starts late.
-	overloadDelay = 100 * time.Millisecond
 )
 
 // MonitorProcessors calls onOverload while the process lacks CPU time, until ctx ends. Responses
@@ -45,8 +43,3 @@ func (s *Sender) MonitorProcessors(ctx context.Context, onOverload func()) {
 
 // GetWakeupDelay returns the latest sample of MonitorProcessors.
 func (s *Sender) GetWakeupDelay() time.Duration { return time.Duration(s.wakeupDelay.Load()) }
-
-// IsOverloaded reports whether the process lacks so much CPU time that others should take work from it.
-func (s *Sender) IsOverloaded() bool {
-	return s.isSaturated.Load() && s.GetWakeupDelay() > overloadDelay
-}
