@@ -2,6 +2,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,6 +139,10 @@ func (m *Mirror) attach(ctx context.Context) (source, target *api.Site, err erro
 		if err := m.checkTargetIsEmpty(ctx, target); err != nil {
 			return nil, nil, err
 		}
+	}
+	if source.Revision == 0 { // Its first checkpoint tells it that it has a standby, and must precede any copy.
+		first := &api.MirrorProgress{SourceID: source.ClusterID, TargetID: target.ClusterID, Epoch: update.Epoch, ShardIndex: m.ShardIndex, ShardCount: m.ShardCount, Phase: api.PhaseTakedowns}
+		return nil, nil, cmp.Or(wrapSiteError("source", m.Source.PutMirrorProgress(ctx, first)), errRoleChanged)
 	}
 	if !isFollowing || update.Epoch != target.Epoch || m.Lease > 0 && update.LeaseSeconds != target.LeaseSeconds || update.IsMerged && target.NeedsMerge {
 		if target, err = m.Target.DemoteSite(ctx, update); err != nil {

@@ -38,6 +38,8 @@ type Site struct {
 	NeedsMerge bool `cbor:"7,keyasint,omitempty"`
 	// IsUnmerged means that a primary was promoted while it had NeedsMerge. The sites have then diverged at MirroredUntil, of its own clock.
 	IsUnmerged bool `cbor:"8,keyasint,omitempty"`
+	// HasStandby gives a mirror's first source a stored state, which every other site has from its demotion.
+	HasStandby bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Promote returns the state of a standby that becomes the primary at now.

@@ -89,7 +89,6 @@ func (s *simulation) runHistory(history string) {
 			s.promoteStandby()
 			partition.former, partition.promoted = s.primary, s.standby
 		case "former":
-			require.NoError(s, s.primary.Refresh(s.Context()))
 			partition.write(s.primary, s.ids[0], kind)
 		case "promoted":
 			partition.write(s.standby, s.ids[0], kind)
@@ -163,12 +162,14 @@ func TestUndeleteAfterAFailbackKeepsTakedowns(t *testing.T) {
 }
 
 func TestFailbackKeepsARepeatedTakedownOfTheFormerPrimary(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSimulation(t, 0, videoIDs[:1])
-		defer s.stop()
-		s.runHistory("upload, withdraw, wait, mirror, promote, promoted release, wait, former withdraw, failback")
-		require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "IsWithdrawn:true")
-	})
+	for _, delay := range []string{"", "wait, "} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, 0, videoIDs[:1])
+			defer s.stop()
+			s.runHistory("upload, withdraw, wait, mirror, promote, promoted release, " + delay + "former withdraw, failback")
+			require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "v0 IsWithdrawn:true")
+		})
+	}
 }
 
 // The former primary's expiry of a version is recorded like a purge.

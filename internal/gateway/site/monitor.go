@@ -27,8 +27,6 @@ const (
 	progressInterval = 10 * time.Second
 	// firstPollTimeout bounds the wait of a request for a gateway that has just started.
 	firstPollTimeout = 3 * time.Second
-	// maxSilence exceeds the interval of the checkpoints of a mirror that reaches both sites.
-	maxSilence = 5 * time.Second
 	// Health warns beyond these lags.
 	maxTakedownLag, maxMirrorLag = time.Minute, 15 * time.Minute
 )
@@ -118,9 +116,6 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 		close(m.loaded)
 	}
 	m.updateMetrics(known)
-	m.catalog.SetSilentStandby(!known.IsStandby && slices.ContainsFunc(slices.Collect(maps.Values(known.mirrors)), func(processes mirror) bool {
-		return m.catalog.Now().Sub(findLatestTime([]mirror{processes}, getSourceTime)) > maxSilence
-	}))
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (s *simulation) promoteStandby() *partition {
 	return &partition{simulation: s, former: s.primary, promoted: s.standby, promotedAt: site.Time, writes: map[*modelSite]map[string][]string{s.primary: {}, s.standby: {}}}
 }
 
-// write omits a write of the former primary that has changed nothing, of which only the promoted site keeps a record.
+// write omits a release or a publish that has changed nothing on the former primary.
 func (p *partition) write(writer *modelSite, id string, kinds ...string) {
 	before, err := writer.catalog.GetVideoState(p.Context(), id)
 	require.NoError(p, err)
@@ -47,7 +47,7 @@ func (p *partition) write(writer *modelSite, id string, kinds ...string) {
 	require.NoError(p, err)
 	after, err := writer.catalog.GetVideoState(p.Context(), id)
 	require.NoError(p, err)
-	if kind != "" && (writer == p.promoted || !reflect.DeepEqual(before, after)) {
+	if isOmitted := writer == p.former && (kind == "release" || kind == "publish") && reflect.DeepEqual(before, after); kind != "" && !isOmitted {
 		p.writes[writer][id] = append(p.writes[writer][id], kind)
 	}
 }
@@ -115,6 +115,10 @@ func (p *partition) checkWrites(id string) {
 	formerWrites, promotedWrites := p.writes[p.former][id], p.writes[p.promoted][id]
 	if len(promotedWrites) == 0 && !p.isPurged(p.currents[p.former][id]) {
 		if p.hasOwnHides[id] {
+			formerFlags, mergedFlags := fileFlags.FindAllString(former, -1), fileFlags.FindAllString(merged, -1)
+			for index := range min(len(formerFlags), len(mergedFlags)) {
+				require.False(p, formerFlags[index] == " false" && mergedFlags[index] == " true", "the merge has published %s of video %s", filePaths[index], id)
+			}
 			former, merged = fileFlags.ReplaceAllString(former, ""), fileFlags.ReplaceAllString(merged, "")
 		}
 		require.Equal(p, former, merged, "only the former primary has written video %s", id)

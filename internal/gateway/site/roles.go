@@ -147,6 +147,9 @@ func (s *Server) PutProgress(writer http.ResponseWriter, request *http.Request) 
 		return api.NewProblem(http.StatusBadRequest, "the checkpoint is that of shard %d of %d from cluster %.40q to %.40q, expected a valid shard and cluster %q at one end",
 			progress.ShardIndex, progress.ShardCount, progress.SourceID, progress.TargetID, s.clusterID)
 	}
+	if err := s.recordStandby(request.Context(), progress); err != nil {
+		return err
+	}
 	encoded, err := json.Marshal(progress)
 	if err == nil {
 		err = s.catalog.PutMirrorProgress(request.Context(), formatProgressName(&progress), string(encoded))
@@ -154,6 +157,20 @@ func (s *Server) PutProgress(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		writer.WriteHeader(http.StatusNoContent)
 	}
+	return err
+}
+
+// recordStandby makes the source of progress record its repeated takedowns from now on, also after a rebuild has dropped the checkpoints.
+func (s *Server) recordStandby(ctx context.Context, progress api.MirrorProgress) error {
+	if !s.isOutgoing(progress) {
+		return nil
+	} else if state, err := s.catalog.GetSite(ctx); err != nil || state.Revision > 0 {
+		return err
+	}
+	_, err := s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {
+		state.HasStandby = state.HasStandby || state.Revision == 0
+		return nil
+	})
 	return err
 }
 

@@ -26,7 +26,7 @@ func (c *Catalog) EditAvailability(ctx context.Context, id string, precondition 
 		}
 		action := videostate.SetAvailability{Availability: availability}
 		if !availability.IsZero() && availability.Equal(state.Current.Availability) {
-			if action.IsForced, err = c.getShard(id).precedesPromotion(ctx, state.Current.GetCommitOrder()); err != nil {
+			if action.IsForced, err = c.getShard(id).isMirrored(ctx); err != nil {
 				return nil, next, err
 			}
 		}

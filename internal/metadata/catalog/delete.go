@@ -115,7 +115,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 		action.IsStateOutdated, action.Order = true, schema.EncodeTime(d.Now().Add(takedownOrderMargin))
 	}
 	if !action.MayLackVersions && state.Current == nil {
-		if action.MayLackVersions, err = d.getShard(d.id).precedesPromotion(ctx, 0); err != nil {
+		if action.MayLackVersions, err = d.getShard(d.id).isMirrored(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -220,7 +220,7 @@ func (c *Catalog) prepareFileChange(ctx context.Context, id string, files *FileE
 
 func (c *Catalog) commitFileEdit(ctx context.Context, id string, files *FileEdit, conditions []clientv3.Cmp) (err error) {
 	if stored := files.Versions[0].GetDenyList(); len(stored.Entries) > 0 && files.DenyList.HasSameContent(stored) {
-		if files.rewritesDenyList, err = c.getShard(id).precedesPromotion(ctx, stored.ChangeOrder); err != nil {
+		if files.rewritesDenyList, err = c.getShard(id).isMirrored(ctx); err != nil {
 			return err
 		}
 	}

@@ -160,24 +160,11 @@ func (s *shard) requireSite(ctx context.Context, check func(SiteState) error) (_
 	return kv.HasRevision(schema.SiteFenceKey, known.fenceRevision), check(known.SiteState)
 }
 
-// SetSilentStandby tells a primary whether a standby is out of contact, and so may have been promoted.
-func (c *Catalog) SetSilentStandby(isSilent bool) {
-	for _, shard := range c.shards {
-		shard.hasSilentStandby.Store(isSilent)
-	}
-}
-
-// precedesPromotion reports whether either site may have been promoted after order. A takedown that finds nothing to change must
-// then be recorded, or a merge would take a publication on the other site for the last write. It must run within runConfirmed.
-func (s *shard) precedesPromotion(ctx context.Context, order uint64) (bool, error) {
-	if s.hasSilentStandby.Load() {
-		return true, nil
-	}
+// isMirrored reports whether the cluster has ever been a site of a mirror. A takedown that finds nothing to change must then be
+// recorded, or a merge would take a publication on the other site for the last write. It must run within runConfirmed.
+func (s *shard) isMirrored(ctx context.Context) (bool, error) {
 	known, err := s.loadSite(ctx)
-	if err != nil {
-		return false, err
-	}
-	return !known.IsStandby && known.PeerID != "" && order < schema.EncodeTime(known.Since), nil
+	return err == nil && known.Revision > 0, err
 }
 
 // listSiteConditions returns those of a change by the actor of ctx. A standby accepts the removal of retained versions, and takedowns during a rebuild.

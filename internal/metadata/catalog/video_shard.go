@@ -23,7 +23,6 @@ type shard struct {
 	publications      singleflight.Group // by readers
 	reservation       incarnationReservation
 	site              atomic.Pointer[knownSite] // nil after a rejected write
-	hasSilentStandby  atomic.Bool
 }
 
 // change is a kv.Change of videos.
