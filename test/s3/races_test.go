@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -124,4 +125,46 @@ func TestPausedGateway(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A pause beyond the timeout of a commit leaves it unconfirmed. Storing its pack again would undo the writes that have followed it.
+func TestUnconfirmedPutIsNotAppliedTwice(t *testing.T) {
+	const writerCount, pauseDuration = 12, 16 * time.Second
+	h := startHarness(t, 12)
+	formatKey := func(writer int) string { return fmt.Sprintf("vod/%d/a", writer) }
+	var isDone atomic.Bool
+	var writers sync.WaitGroup
+	var sentCounts [writerCount]atomic.Int64
+	for writer := range writerCount {
+		writers.Go(func() {
+			for !isDone.Load() {
+				err := putObject(t, h.endpoints[1], formatKey(writer), fmt.Append(nil, sentCounts[writer].Add(1)))
+				assert.True(t, err == nil || minio.ToErrorResponse(err).StatusCode == http.StatusServiceUnavailable, err)
+			}
+		})
+	}
+	var visibleKeys []string // Their PUT has taken effect, and is unanswered.
+	for startedAt := time.Now(); len(visibleKeys) == 0 && time.Since(startedAt) < waitTimeout; {
+		require.NoError(t, h.Signal("gateway-1", syscall.SIGCONT))
+		time.Sleep(pollInterval + rand.N(pollInterval))
+		require.NoError(t, h.Signal("gateway-1", syscall.SIGSTOP))
+		for writer := range writerCount {
+			if content, _ := readObject(t, h.endpoints[0], formatKey(writer), minio.GetObjectOptions{}); string(content) == fmt.Sprint(sentCounts[writer].Load()) {
+				visibleKeys = append(visibleKeys, formatKey(writer))
+			}
+		}
+	}
+	isDone.Store(true)
+	assert.NotEmpty(t, visibleKeys, "no pause has met a PUT between its commit and its response")
+	time.Sleep(pauseDuration)
+	for _, key := range visibleKeys {
+		assert.NoError(t, putObject(t, h.endpoints[0], key, []byte("later")))
+	}
+	require.NoError(t, h.Signal("gateway-1", syscall.SIGCONT))
+	writers.Wait()
+	for _, key := range visibleKeys {
+		content, err := readObject(t, h.endpoints[0], key, minio.GetObjectOptions{})
+		require.NoError(t, err)
+		assert.Equal(t, "later", string(content), key)
+	}
 }

@@ -32,6 +32,9 @@ const resolveTimeout = 15 * time.Second
 // ErrUnavailable means that the upload cannot be made durable now.
 var ErrUnavailable = errors.New("the upload cannot be made durable now")
 
+// ErrUnconfirmed accompanies ErrUnavailable if the commit may have taken effect.
+var ErrUnconfirmed = errors.New("unconfirmed and may still take effect")
+
 // The writes of an upload may take baseWriteTimeout, plus objectWriteTimeout for each object sent.
 // That is long enough for the share of a saturated disk that uploads are guaranteed.
 const (
@@ -203,7 +206,7 @@ func (u *upload) enforceWriteTimeout(ctx context.Context, source io.ReaderAt, ca
 func (u *upload) commit(ctx context.Context, request Request) (replaced *video.Record, err error) {
 	defer u.commits.enter(ctx, u.record.ID)()
 	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns, KeepsPublicPatterns: request.KeepsPublicPatterns, Period: request.Period}
-	err = resolveOutcome(ctx, func(ctx context.Context) (err error) {
+	err = resolveOutcome(ctx, cmp.Or(request.ResolveTimeout, resolveTimeout), func(ctx context.Context) (err error) {
 		replaced, err = u.Catalog.CommitUploadWithOptions(ctx, &u.record, options)
 		return err
 	})
@@ -213,20 +216,20 @@ func (u *upload) commit(ctx context.Context, request Request) (replaced *video.R
 	case errors.Is(err, catalog.ErrUploadAborted):
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	default:
-		return nil, fmt.Errorf("%w: the commit of version %s is unconfirmed and may still take effect: %w", ErrUnavailable, u.record.Version, err)
+		return nil, fmt.Errorf("%w: the commit of version %s is %w: %w", ErrUnavailable, u.record.Version, ErrUnconfirmed, err)
 	}
 }
 
 // abort retires the copies unless a commit came first. If it fails, the intent expires.
 func (u *upload) abort(ctx context.Context) {
-	err := resolveOutcome(ctx, func(ctx context.Context) error { return u.Catalog.AbortUpload(ctx, u.record.Reference()) })
+	err := resolveOutcome(ctx, resolveTimeout, func(ctx context.Context) error { return u.Catalog.AbortUpload(ctx, u.record.Reference()) })
 	if err != nil {
 		u.Logger.Info("upload not aborted", "video_id", u.record.ID, "version", u.record.Version.String(), "error", err)
 	}
 }
 
-func resolveOutcome(ctx context.Context, transaction func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+func resolveOutcome(ctx context.Context, timeout time.Duration, transaction func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := transaction(ctx)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -30,6 +31,8 @@ type Request struct {
 	BeforeCommit func(context.Context, video.Version, *manifest.Manifest) error
 	// Period is nil if the video keeps its own.
 	Period *video.Period
+	// ResolveTimeout, unless 0, replaces resolveTimeout for the commit.
+	ResolveTimeout time.Duration
 }
 
 // ParsePeriod sets r.Period, unless both bounds are "".

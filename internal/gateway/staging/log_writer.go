@@ -110,10 +110,11 @@ func (s *Store) takeBatch(id string, queue *writeQueue, expectedCount int, delay
 	}
 }
 
+// retryWhileUnavailable repeats no upload that may have been committed: a second pack would undo the writes between the two.
 func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := attempt()
-		if err != nil && service.ToProblem(err).Status != http.StatusServiceUnavailable {
+		if errors.Is(err, ingest.ErrUnconfirmed) || err != nil && service.ToProblem(err).Status != http.StatusServiceUnavailable {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err
@@ -139,7 +140,7 @@ func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite) 
 		return api.NewProblem(http.StatusRequestEntityTooLarge, "the list of the prefix's objects has %d bytes, expected at most %d", len(index), manifest.MaxObjectBytes)
 	}
 	size := source.setIndex(index)
-	result, err := s.uploader.Upload(ctx, ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index))}, source, size, func(source io.ReaderAt) (*media.Asset, error) {
+	result, err := s.uploader.Upload(ctx, ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout}, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		return media.OpenConcatenation(source, size, int64(len(index)), packObjectBytes), nil
 	})
 	if err != nil {
