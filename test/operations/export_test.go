@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -59,7 +60,7 @@ func (f *exportFixture) run(cluster *fixture, expectedExitCode int, expectedText
 
 func (f *exportFixture) mirror(expectedText string, flags ...string) {
 	f.t.Helper()
-	f.run(f.source, 0, expectedText, append([]string{"mirror", "--to=s3://archive/site"}, flags...)...)
+	f.run(f.source, 0, expectedText, append([]string{"mirror", "--to=s3://archive/site", "--work-dir=" + filepath.Join(f.t.TempDir(), "absent")}, flags...)...)
 }
 
 func (f *exportFixture) listKeys(prefix string) (keys []string) {

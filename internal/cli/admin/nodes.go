@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -145,8 +146,9 @@ func (c *nodeDrainCommand) drainDisk(ctx context.Context, connection *client.Cli
 	})
 }
 
-// pollNode passes the target to check every second, until check is done.
+// pollNode passes the target to check every second, until check is done. It prints each change of the progress to standard error.
 func (c *nodeDrainCommand) pollNode(ctx context.Context, connection *client.Client, check func(*api.Node) (isDone bool, err error)) error {
+	previous := ""
 	for ticks := time.Tick(time.Second); ; <-ticks {
 		nodes, err := connection.ListNodes(ctx)
 		if err != nil {
@@ -159,6 +161,11 @@ func (c *nodeDrainCommand) pollNode(ctx context.Context, connection *client.Clie
 			return fmt.Errorf("node %s was removed before its drain ended", c.Target.Name)
 		} else if isDone, err := check(&nodes[index]); isDone {
 			return err
+		}
+		node := nodes[index]
+		if progress := strings.TrimSuffix(fmt.Sprintf("%s is %s with %d copies; %s", node.Name, node.State, node.CopyCount, formatNodeDetail(node)), "; "); progress != previous {
+			fmt.Fprintln(os.Stderr, progress)
+			previous = progress
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -27,9 +29,17 @@ func TestDrainWaitEndsWhenTheDrainIsCancelled(t *testing.T) {
 	connection, err := client.New(client.Config{Gateways: []string{server.URL}, Token: "token"})
 	require.NoError(t, err)
 
+	stderr, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+	require.NoError(t, err)
+	defer func(original *os.File) { os.Stderr = original }(os.Stderr)
+	os.Stderr = stderr
+
 	command := nodeDrainCommand{Target: nodeTarget{Name: "a"}, Wait: true}
 	require.ErrorContains(t, command.Run(t.Context(), connection), "the drain of node a was cancelled")
 	require.EqualValues(t, 3, listCount.Load(), "the state before the drain is no cancellation")
+	progress, err := os.ReadFile(stderr.Name())
+	require.NoError(t, err)
+	require.Equal(t, "a is up with 0 copies\na is draining with 0 copies\n", string(progress))
 }
 
 func TestDrainWaitIgnoresAMemberWithTheSameName(t *testing.T) {

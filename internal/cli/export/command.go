@@ -66,7 +66,7 @@ type workerFlags struct {
 	Parallel   int    `default:"8" help:"Number of concurrent videos. A cluster gets up to 32 times as many small ones."`
 	ShardCount uint64 `default:"1" help:"Number of processes that divide the videos."`
 	ShardIndex uint64 `help:"The part of this process, from 0."`
-	WorkDir    string `type:"existingdir" help:"Holds the videos in transfer. Default: the temporary directory."`
+	WorkDir    string `type:"path" help:"Holds the videos in transfer. Default: the temporary directory."`
 }
 
 func (f *workerFlags) Validate() error {

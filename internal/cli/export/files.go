@@ -154,6 +154,9 @@ func copyRanges(output io.WriterAt, input io.Reader, ranges ...sourceFile) error
 
 // withStagingFile calls use with an empty file in directory, or in the temporary one for "".
 func withStagingFile(directory string, use func(*os.File) error) error {
+	if err := os.MkdirAll(cmp.Or(directory, os.TempDir()), 0o700); err != nil {
+		return fmt.Errorf("%w: pass --work-dir", err)
+	}
 	file, err := os.CreateTemp(directory, "vodstore-export-")
 	if err != nil {
 		return fmt.Errorf("%w: pass --work-dir", err)

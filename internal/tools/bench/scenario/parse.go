@@ -106,7 +106,7 @@ func (s *Scenario) decodeLayer(text []byte) error {
 	case s.Load == 0 && s.Viewers == 0 && s.ViewersPerDisk == 0:
 		s.Load, s.Viewers, s.ViewersPerDisk = earlier.Load, earlier.Viewers, earlier.ViewersPerDisk
 	}
-	return nil
+	return checkEmptyValues(text)
 }
 
 // ComputeReplicaSpace returns the fraction of the library's stored bytes that cluster.fill leaves for replicas.

@@ -91,6 +91,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		strings.Replace(minimal, "length: 1m", "length: 30s", 1):             "multiple of 4s",
 		strings.Replace(minimal, "6ms", "6ms, seek: 1ms", 1):                 "seek needs bytes_per_second",
 		strings.Replace(minimal, "{groups", "{ladder: {}, groups", 1):        "needs at least 2 catalog.bitrates",
+		strings.Replace(minimal, "length: 1m", "zipf: , length: 1m", 1):      "zipf has no value",
 		strings.Replace(minimal, "version: 1", "version: 2", 1):              "version is 2",
 		minimal + "premieres: [{name: p, ramp: 1m, share: 0.5, length: 4m}]": "premieres[0].ramp is 1m0s",
 	} {
