@@ -168,6 +168,7 @@ func (p *Process) RunTerms(ctx context.Context) error {
 	go p.catalog.KeepRegistration(ctx, self, fence, p.Logger)
 	go p.clock.Run(ctx)
 	go p.keepConnections(ctx)
+	go p.catalog.NewNodeWatcher(p.markers.SetNodes).Run(ctx) // The reads of a standby complete pending writes too.
 	go p.shadow.runInterimPlans(ctx, p.Client, p.isLeaderSilent)
 	defer p.shadow.loads.Wait()
 	if !p.clock.WaitUntilSynchronized(ctx) {

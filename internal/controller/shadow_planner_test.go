@@ -8,11 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 func TestFirstPlanOfAStandbyHasBudgets(t *testing.T) {
@@ -55,4 +60,28 @@ func TestFirstPlanOfAStandbyHasBudgets(t *testing.T) {
 	shadow.applyStep(t.Context(), step)
 	shadow.loads.Wait()
 	require.False(t, shadow.isCurrent(cluster.Fence{Incarnation: step.Fence.Incarnation + 1}), "a rebuild can lower generations")
+}
+
+// A read completes a pending write, so a standby needs the present registry for its markers. A former leader would use that of its term.
+func TestStandbyLoadsThePlacementOfAPendingWrite(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	c.catalog.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error { return catalog.ErrTooFewMarkers })
+	record := catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, c.catalog.BeginUpload(t.Context(), record.Reference(), record.Homes[:]))
+	require.ErrorIs(t, catalogtest.CommitIntent(t.Context(), c.catalog, record, time.Hour), catalog.ErrTooFewMarkers)
+	leadership, err := c.catalog.Campaign(t.Context(), cluster.Node{Name: "leader"})
+	require.NoError(t, err)
+	c.runUntilCleanup(func(ctx context.Context) { _ = leadership.Maintain(ctx) })
+
+	base := &node.Node{
+		Name: "standby", Role: cluster.RoleController, Credentials: c.credentials, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Mux: http.NewServeMux(), Client: control.NewHTTPClient(c.credentials.NewTLSConfig()), ReadWallClock: time.Now,
+	}
+	base.Address = c.serve(base.Mux)
+	standby := New(base, catalogtest.OpenWithoutWriteTimeout(t, c.credentials), c.settings)
+	c.runUntilCleanup(func(ctx context.Context) { _ = standby.RunTerms(ctx) })
+	require.Eventually(t, func() bool {
+		return mover.VisitPlacements(t.Context(), standby.catalog, []video.Reference{record.Reference()}, func(int, *video.Placement) {}) == nil
+	}, convergenceTimeout, 100*time.Millisecond)
 }
