@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
 // recoverWithLostNodes rebuilds an empty catalog after nodes 1 to last are declared lost. They return afterwards.
@@ -85,5 +87,24 @@ func TestVersionOfReturnedLostNodesSurvivesABackupFromBeforeTheirLoss(t *testing
 		f.recoverCatalog(backup)
 		f.requireCurrent(later)
 		require.Len(f, f.listVersions(), 2)
+	})
+}
+
+// A gateway that is cut off with the lost nodes could still start the first version.
+func TestUploadIsRefusedWhileLostNodesMayFormAQuorum(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		const lostCount = nodeCount - markers.MaxUnreadNodes
+		f.publishMarkers()
+		f.uploadVideo("pilot", 1, 0)
+		f.setDownNodes(1, lostCount)
+		f.replaceCatalog(nil)
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+		require.Nil(f, f.runRebuilder())
+		record := catalogtest.NewRecord("pilot", lostCount+1)
+		require.ErrorContains(f, catalogtest.Commit(f.Context(), f.catalog, record), "accepts no new version")
+		require.Equal(f, "absent", f.describeVideo("pilot"))
+		time.Sleep(markers.RetirementDelay)
+		require.NoError(f, f.catalog.BeginUpload(f.Context(), record.Reference(), record.Homes[:]))
 	})
 }

@@ -27,9 +27,9 @@ const (
 
 // Writer is safe for concurrent use.
 type Writer struct {
-	// ListRetiredNodes and Now, which returns the cluster's time, may be replaced before the first Write.
-	ListRetiredNodes func(context.Context) (cluster.RetiredNodes, error)
-	Now              func() time.Time
+	// GetRetiredNodes and Now, which returns the cluster's time, may be replaced before the first Write.
+	GetRetiredNodes func() cluster.RetiredNodes
+	Now             func() time.Time
 
 	client *http.Client
 	nodes  atomic.Pointer[nodeTable]
@@ -44,13 +44,11 @@ type nodeTable struct {
 	retired        []video.NodeID
 	isKnownDrained map[video.NodeID]bool
 	addresses      map[video.NodeID]string
-	// allRetired is nil until a removal has needed it. Each retirement replaces the table.
-	allRetired atomic.Pointer[cluster.RetiredNodes]
 }
 
 // NewWriter returns a Writer for the registered nodes.
 func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
-	writer := &Writer{client: client, Now: time.Now, ListRetiredNodes: func(context.Context) (cluster.RetiredNodes, error) { return nil, nil }}
+	writer := &Writer{client: client, Now: time.Now, GetRetiredNodes: func() cluster.RetiredNodes { return nil }}
 	writer.SetNodes(nodes)
 	return writer
 }
@@ -58,8 +56,9 @@ func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
 // Attach makes the writes of store send markers. The caller passes each change of the registry to SetNodes.
 func Attach(store *catalog.Catalog, client *http.Client) *Writer {
 	writer := NewWriter(client, nil)
-	writer.ListRetiredNodes, writer.Now = store.ListRetiredNodes, store.Now
+	writer.GetRetiredNodes, writer.Now = store.GetKnownRetiredNodes, store.Now
 	store.SetMarkerWriter(writer.Write)
+	store.SetVersionCheck(writer.CheckNewVersion)
 	return writer
 }
 
@@ -90,6 +89,7 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan nodeResult), done: make(chan struct{})}
 	defer close(write.done)
+	write.leased = w.listLeasedNodes(write.nodeTable)
 	ctx = context.WithoutCancel(ctx) // The catalog has committed, so the markers are due in any case.
 	for _, home := range batch.Homes {
 		write.callNode(ctx, home)
@@ -125,16 +125,16 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
-		return w.spreadTakedown(ctx, write, nil)
+		return write.spreadTakedown(ctx, nil)
 	} else if batch.Revision != 0 && !batch.OmitsWitnesses {
 		if err := write.spreadChange(ctx); err != nil {
 			return err
 		}
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.Availability != nil }) {
-		return w.spreadTakedown(ctx, write, nil)
+		return write.spreadTakedown(ctx, nil)
 	} else if batch.MayHideFiles() { // A gateway without metadata proves each read of a file as it proves a start.
-		return w.spreadTakedown(ctx, write, write.isKnownDrained)
+		return write.spreadTakedown(ctx, write.isKnownDrained)
 	}
 	return nil
 }
@@ -143,6 +143,7 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 type quorumWrite struct {
 	catalog.MarkerBatch
 	*nodeTable
+	leased       cluster.RetiredNodes
 	client       *http.Client
 	isCalled     map[video.NodeID]bool
 	pendingCount int

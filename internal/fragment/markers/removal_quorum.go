@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -73,71 +74,84 @@ func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder 
 }
 
 // spreadTakedown returns nil once every gateway without metadata would learn of write, or stop serving. Such a gateway counts no node in isIgnored.
-func (w *Writer) spreadTakedown(ctx context.Context, write *quorumWrite, isIgnored map[video.NodeID]bool) error {
-	leased, err := w.listLeasedNodes(ctx, write.nodeTable)
-	if err != nil {
-		return fmt.Errorf("%w (video %q): %w", catalog.ErrTooFewInRange, write.VideoID, err)
-	}
-	nodes := slices.DeleteFunc(write.listRange(leased), func(id video.NodeID) bool { return isIgnored[id] })
-	if missedCount := write.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
+func (w *quorumWrite) spreadTakedown(ctx context.Context, isIgnored map[video.NodeID]bool) error {
+	nodes := slices.DeleteFunc(w.listRange(), func(id video.NodeID) bool { return isIgnored[id] })
+	if missedCount := w.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
 		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)",
-			catalog.ErrTooFewInRange, missedCount, write.VideoID, maxMissedNodes, RetirementDelay)
+			catalog.ErrTooFewInRange, missedCount, w.VideoID, maxMissedNodes, RetirementDelay)
+	} else if quorum := w.describeRetiredQuorum(nil); quorum != "" {
+		return fmt.Errorf("%w (the takedown of video %q has taken effect, except on %s)", catalog.ErrTooFewInRange, w.VideoID, quorum)
 	}
-	return checkLostQuorum(leased, write.VideoID)
-}
-
-// checkLostQuorum refuses a takedown while the nodes that were declared lost may be all that a gateway needs. No marker can reach such a gateway.
-func checkLostQuorum(leased cluster.RetiredNodes, videoID string) error {
-	var names []string
-	var retiredAt int64
-	for _, node := range leased {
-		if node.MayFormQuorum {
-			names, retiredAt = append(names, node.Name), max(retiredAt, node.RetiredAt)
-		}
-	}
-	if len(names) < video.TotalFragments-MaxUnreadNodes { // That is the smallest quorum of a cluster with a video.
-		return nil
-	}
-	slices.Sort(names)
-	return fmt.Errorf("%w (the takedown of video %q has taken effect, except on a gateway that may be cut off together with the %d lost nodes %.200s; it is confirmed once they return, or from %s)",
-		catalog.ErrTooFewInRange, videoID, len(names), strings.Join(names, " "), time.Unix(retiredAt, 0).Add(RetirementDelay).UTC().Format(time.RFC3339))
+	return nil
 }
 
 // spreadChange returns nil once a start without metadata would learn of the write. Until then it stays pending.
 // Such a start counts no node that knows of its drain.
 func (w *quorumWrite) spreadChange(ctx context.Context) error {
-	nodes := slices.DeleteFunc(w.listRange(nil), func(id video.NodeID) bool { return w.isKnownDrained[id] })
+	nodes := slices.DeleteFunc(w.listRange(), func(id video.NodeID) bool { return w.isKnownDrained[id] })
 	if missedCount := w.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
 		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, missedCount, w.VideoID, maxMissedNodes)
 	}
 	return nil
 }
 
-// listLeasedNodes returns the retired nodes whose answers a gateway with an outdated registry may still count.
-func (w *Writer) listLeasedNodes(ctx context.Context, table *nodeTable) (leased cluster.RetiredNodes, err error) {
-	if table.allRetired.Load() == nil {
-		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-		defer cancel()
-		retired, err := w.ListRetiredNodes(ctx)
-		if err != nil {
-			return nil, err
-		}
-		table.allRetired.Store(&retired)
+// CheckNewVersion returns an error while a gateway could prove the previous state of the video current with the answers of retired nodes.
+// No marker can reach such a gateway. A committed write would make its video, the listing and backups unavailable for that time.
+func (w *Writer) CheckNewVersion(batch catalog.MarkerBatch) error {
+	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load()}
+	var rangeIDs []video.NodeID
+	if write.leased = w.listLeasedNodes(write.nodeTable); len(write.leased) > maxMissedNodes && !batch.OmitsWitnesses {
+		rangeIDs = write.listRange()
 	}
-	leased = cluster.RetiredNodes{}
-	for id, node := range *table.allRetired.Load() {
+	if quorum := write.describeRetiredQuorum(rangeIDs); quorum != "" {
+		return fmt.Errorf("%w: video %q accepts no new version, which would not reach %s", kv.ErrUnavailable, batch.VideoID, quorum)
+	}
+	return nil
+}
+
+// describeRetiredQuorum returns "" unless the leased nodes may be a quorum of the cluster, or are more of rangeIDs than a write may miss.
+func (w *quorumWrite) describeRetiredQuorum(rangeIDs []video.NodeID) string {
+	var lost, inRange []cluster.RetiredNode
+	for id, node := range w.leased {
+		if node.MayFormQuorum {
+			lost = append(lost, node)
+		}
+		if slices.Contains(rangeIDs, id) {
+			inRange = append(inRange, node)
+		}
+	}
+	quorum := lost
+	if len(inRange) > maxMissedNodes {
+		quorum = inRange
+	} else if len(lost) < video.TotalFragments-MaxUnreadNodes { // That is the smallest quorum of a cluster with a video.
+		return ""
+	}
+	var names []string
+	var retiredAt int64
+	for _, node := range quorum {
+		names, retiredAt = append(names, node.Name), max(retiredAt, node.RetiredAt)
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("a gateway that may be cut off together with the %d retired nodes %.200s: repeat the request once they return, or from %s",
+		len(names), strings.Join(names, " "), time.Unix(retiredAt, 0).Add(RetirementDelay).UTC().Format(time.RFC3339))
+}
+
+// listLeasedNodes returns the retired nodes whose answers a gateway with an outdated registry may still count.
+func (w *Writer) listLeasedNodes(table *nodeTable) cluster.RetiredNodes {
+	leased := cluster.RetiredNodes{}
+	for id, node := range w.GetRetiredNodes() {
 		if _, isRegistered := table.addresses[id]; node.MayAnswer && !isRegistered && w.Now().Before(time.Unix(node.RetiredAt, 0).Add(RetirementDelay)) {
 			leased[id] = node
 		}
 	}
-	return leased, nil
+	return leased
 }
 
 // listRange includes the nodes that only a roster names, because a catalog that is being rebuilt may lack any number.
 // The leased nodes displace no others.
-func (w *quorumWrite) listRange(leased cluster.RetiredNodes) []video.NodeID {
+func (w *quorumWrite) listRange() []video.NodeID {
 	ring, unregistered := w.removalRing, map[video.NodeID]cluster.Node{}
-	for id := range leased {
+	for id := range w.leased {
 		unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
 	}
 	for _, result := range w.stored {
@@ -151,7 +165,7 @@ func (w *quorumWrite) listRange(leased cluster.RetiredNodes) []video.NodeID {
 		ring = NewRemovalRing(slices.AppendSeq(slices.Clone(w.registered), maps.Values(unregistered)))
 	}
 	limit := w.getRosterLimit()
-	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool { return limit.Includes(id) && !leased.Contains(id) })
+	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool { return limit.Includes(id) && !w.leased.Contains(id) })
 }
 
 // writeToRange stores the markers on all but maxMissedNodes of nodes if it can, and returns how many lack them.

@@ -151,7 +151,7 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 						return &control.WriteMarkersResult{}, nil
 					})
 					writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, registered)
-					writer.ListRetiredNodes = func(context.Context) (cluster.RetiredNodes, error) { return retired, nil }
+					writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
 					if err := writer.Write(t.Context(), batch); hasEvidence {
 						require.ErrorIs(t, err, catalog.ErrTooFewMarkers, "readCount=%d", readCount)
 					} else if readCount <= 25 && change != "rebuild" && change != "removed" {
@@ -197,7 +197,7 @@ func TestRemovedNodesBlockRemovalsOnlyWhileAGatewayMayCountThem(t *testing.T) {
 				retired[node.ID] = cluster.RetiredNode{RetiredAt: retiredAt, MayAnswer: mayAnswer}
 			}
 			writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes[:12])
-			writer.ListRetiredNodes = func(context.Context) (cluster.RetiredNodes, error) { return retired, nil }
+			writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
 			return writer.Write(t.Context(), catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}})
 		}
 		require.NoError(t, removeVideo(false))
@@ -240,7 +240,7 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterRunningNodesAreDeclaredLost(t *t
 				return &control.WriteMarkersResult{}, nil
 			})
 			writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, slices.Delete(nodes, int(survivorCount), nodeCount))
-			writer.ListRetiredNodes = func(context.Context) (cluster.RetiredNodes, error) { return retired, nil }
+			writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
 			for _, age := range []time.Duration{time.Minute, markers.RegistryLease, markers.RetirementDelay, 10 * markers.RetirementDelay} {
 				time.Sleep(age - time.Since(cutOffAt))
 				poller := newMarkerPoller(removalNodes{listRemovals: func(id video.NodeID) (*control.RemovalList, error) {

@@ -38,18 +38,18 @@ type Prover struct {
 }
 
 type nodeTable struct {
-	members         []*cluster.Node
-	byID            map[video.NodeID]*cluster.Node
-	ring            markers.RemovalRing
-	lastNodeID      video.NodeID
-	formatLevel     uint8
-	retirementTimes []time.Time
+	members     []*cluster.Node
+	byID        map[video.NodeID]*cluster.Node
+	ring        markers.RemovalRing
+	lastNodeID  video.NodeID
+	formatLevel uint8
+	retired     cluster.RetiredNodes
 }
 
-// SetNodes replaces the registered nodes, and the cluster's times at which others have been retired.
-func (p *Prover) SetNodes(nodes []cluster.Node, retirementTimes []time.Time) {
+// SetNodes replaces the registered and the retired nodes.
+func (p *Prover) SetNodes(nodes []cluster.Node, retired cluster.RetiredNodes) {
 	table := &nodeTable{
-		byID: map[video.NodeID]*cluster.Node{}, ring: markers.NewRemovalRing(nodes), formatLevel: cluster.GetLowestFormatLevel(nodes), retirementTimes: retirementTimes,
+		byID: map[video.NodeID]*cluster.Node{}, ring: markers.NewRemovalRing(nodes), formatLevel: cluster.GetLowestFormatLevel(nodes), retired: retired,
 	}
 	for index := range nodes {
 		node := &nodes[index]
@@ -80,8 +80,8 @@ func (p *Prover) CheckUnchanged(ctx context.Context, videoID string, position kv
 	if len(count.targets) == 0 {
 		return errors.New("no quorum of a large cluster can rule out a first upload")
 	}
-	for _, retiredAt := range table.retirementTimes {
-		if p.Now().Sub(retiredAt) < age+retirementMargin {
+	for _, node := range table.retired {
+		if p.Now().Sub(time.Unix(node.RetiredAt, 0)) < age+retirementMargin {
 			count.retiredCount++
 		}
 	}

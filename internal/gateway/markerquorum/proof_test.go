@@ -34,12 +34,12 @@ func (n writeNodes) GetLastWrite(_ context.Context, node *cluster.Node, _ *contr
 	return nil, errUnreachable
 }
 
-func newProver(nodes []cluster.Node, getLastWrite func(video.NodeID) *control.LastWrite, retirementTimes ...time.Time) *Prover {
+func newProver(nodes []cluster.Node, getLastWrite func(video.NodeID) *control.LastWrite, retired cluster.RetiredNodes) *Prover {
 	for index := range nodes {
 		nodes[index].FormatLevel = cluster.FormatLevel
 	}
 	prover := &Prover{Nodes: writeNodes{getLastWrite: getLastWrite}, Now: time.Now}
-	prover.SetNodes(nodes, retirementTimes)
+	prover.SetNodes(nodes, retired)
 	return prover
 }
 
@@ -77,7 +77,7 @@ func TestNoVisibleWriteEscapesAProof(t *testing.T) {
 					return nil
 				}
 				return &control.LastWrite{CompleteAge: time.Hour, WasDrained: nodes[id-1].Mode == cluster.ModeDrained}
-			})
+			}, nil)
 			if err := prover.CheckUnchanged(t.Context(), id, kv.Position{Revision: 9, CurrentAt: time.Now()}, isFirstUpload); writeErr == nil {
 				visibleCount++
 				require.Error(t, err, "case %d", index)
@@ -121,7 +121,7 @@ func TestProofNeedsAQuorumThatRemembersTheTimeSinceTheRead(t *testing.T) {
 					}
 					time.Sleep(time.Millisecond)
 					return &unchanged
-				}, time.Now().Add(-cmp.Or(example.retirementAge, 1000*time.Hour)))
+				}, cluster.RetiredNodes{9999: {RetiredAt: time.Now().Add(-cmp.Or(example.retirementAge, 1000*time.Hour)).Unix()}})
 				err := prover.CheckUnchanged(t.Context(), "film", kv.Position{Incarnation: 5, Revision: 10, CurrentAt: time.Now().Add(-example.age)}, example.isAbsent)
 				if time.Sleep(proofTimeout); example.expectedError == "" {
 					require.NoError(t, err)
@@ -135,35 +135,58 @@ func TestProofNeedsAQuorumThatRemembersTheTimeSinceTheRead(t *testing.T) {
 
 func TestNoProofBesideANodeOfThePreviousRelease(t *testing.T) {
 	prover, nodes := &Prover{}, createNodes(20)
-	newProver(nodes, nil)
+	newProver(nodes, nil, nil)
 	prover.SetNodes(append(nodes, cluster.Node{Role: cluster.RoleGateway, FormatLevel: 4}), nil)
 	require.ErrorContains(t, prover.CheckUnchanged(t.Context(), "film", kv.Position{CurrentAt: time.Now()}, false), "upgraded")
 }
 
-// Nodes 1 to 8 of 12 run beside the prover. The other side has declared them lost, and replaced them by nodes 13 to 20.
-func TestOverwriteDoesNotEscapeAQuorumOfLostNodes(t *testing.T) {
-	var proofErr error
-	synctest.Test(t, func(t *testing.T) {
-		const lostCount = 8
-		prover := newProver(createNodes(12), func(id video.NodeID) *control.LastWrite {
-			if id > lostCount {
-				return nil
-			}
-			return &control.LastWrite{CompleteAge: time.Hour}
+// Nodes 1 to retiredCount run beside the prover, which also reaches every node without the marker. The other side has retired and replaced them.
+func TestOverwriteDoesNotEscapeAQuorumOfRetiredNodes(t *testing.T) {
+	for name, example := range map[string]struct {
+		nodeCount, retiredCount, unreachedCount video.NodeID
+		isRefused, isPending                    bool
+	}{
+		"8 of 12 are lost":     {nodeCount: 12, retiredCount: 8, isRefused: true},
+		"7 of 12 are lost":     {nodeCount: 12, retiredCount: 7},
+		"36 of 52 are removed": {nodeCount: 52, retiredCount: 36, isRefused: true},
+		"20 of 52 are removed": {nodeCount: 52, retiredCount: 20},
+		"16 more miss it":      {nodeCount: 52, retiredCount: 20, unreachedCount: 16, isPending: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var holders sync.Map
+				prover := newProver(createNodes(example.nodeCount), func(id video.NodeID) *control.LastWrite {
+					if _, isHolder := holders.Load(id); isHolder {
+						return nil
+					}
+					return &control.LastWrite{CompleteAge: 100 * time.Hour}
+				}, nil)
+				mux, retired, nodes := http.NewServeMux(), cluster.RetiredNodes{}, createNodes(max(example.nodeCount, example.retiredCount+video.TotalFragments))
+				control.WriteMarkers.Handle(mux, func(ctx context.Context, _ *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+					if control.GetExpectedNodeID(ctx) <= example.retiredCount+example.unreachedCount {
+						return nil, errUnreachable
+					}
+					holders.Store(control.GetExpectedNodeID(ctx), true)
+					return &control.WriteMarkersResult{}, nil
+				})
+				for id := range example.retiredCount {
+					retired[id+1] = cluster.RetiredNode{RetiredAt: time.Now().Unix(), MayAnswer: true, MayFormQuorum: example.nodeCount-example.retiredCount <= markers.MaxUnreadNodes}
+				}
+				writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes[example.retiredCount:])
+				writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
+				batch, position := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film"}}, Revision: 10}, kv.Position{Revision: 9, CurrentAt: time.Now()}
+				if example.isRefused {
+					require.ErrorContains(t, writer.CheckNewVersion(batch), "accepts no new version")
+					time.Sleep(markers.RetirementDelay)
+				} else if example.isPending {
+					require.ErrorIs(t, writer.Write(t.Context(), batch), catalog.ErrTooFewMarkers)
+					time.Sleep(markers.RetirementDelay)
+				}
+				require.NoError(t, writer.CheckNewVersion(batch))
+				require.NoError(t, writer.Write(t.Context(), batch))
+				synctest.Wait()
+				require.Error(t, prover.CheckUnchanged(t.Context(), "film", position, false))
+			})
 		})
-		mux, nodes := http.NewServeMux(), createNodes(20)[lostCount:]
-		control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
-			return &control.WriteMarkersResult{}, nil
-		})
-		batch := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film"}}, Revision: 10}
-		for _, node := range nodes {
-			batch.Homes = append(batch.Homes, video.Copy{Node: node.ID})
-		}
-		position := kv.Position{Revision: 9, CurrentAt: time.Now()}
-		require.NoError(t, markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes).Write(t.Context(), batch))
-		proofErr = prover.CheckUnchanged(t.Context(), "film", position, false)
-	})
-	if proofErr == nil {
-		t.Skip("known issue lost_quorum_starts_replaced_version: 8 lost nodes prove a version current that an acknowledged upload has replaced")
 	}
 }

@@ -21,6 +21,7 @@ type Catalog struct {
 	shards         []*shard
 	confirmsShards bool // see confirmShard
 	markerWriter   MarkerWriter
+	versionCheck   func(MarkerBatch) error
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
 	trashRetention time.Duration
 	// credentials and memberClient are nil after Connect.

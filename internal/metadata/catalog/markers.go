@@ -58,6 +58,17 @@ type MarkerWriter func(context.Context, MarkerBatch) error
 // SetMarkerWriter must precede all reads and writes of videos. Without it, writes have no markers, and reads of a pending write fail.
 func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
 
+// SetVersionCheck must precede all writes. check refuses a new current version before its commit, if the MarkerWriter could not publish it.
+func (c *Catalog) SetVersionCheck(check func(MarkerBatch) error) { c.versionCheck = check }
+
+func (c *Catalog) checkNewVersion(batch MarkerBatch) error {
+	if c.versionCheck == nil {
+		return nil
+	}
+	batch.RosterLimit = c.GetRosterLimit()
+	return c.versionCheck(batch)
+}
+
 func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	if c.markerWriter == nil {
 		return nil

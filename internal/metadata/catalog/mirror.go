@@ -318,7 +318,7 @@ func (m *mirroring) addCopy(ctx context.Context, next *change, state *storedStat
 		next.operations = append(next.operations, putInitialPatterns(m.Copy, version.Patterns)...)
 		next.markers.Markers = append(next.markers.Markers, newPatternMarkers(reference, version.Patterns, patternOrder{Order: 1})...)
 	} else {
-		next.markers.OmitsWitnesses = state.Current == nil
+		next.markers.OmitsWitnesses = state.Current == nil && state.GetLastOrder() == 0
 	}
 	_, err := m.prepareIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
 		if err := intent.checkPending(); err != nil {

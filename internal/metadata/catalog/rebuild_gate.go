@@ -69,6 +69,8 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 			return nil, 0, err
 		} else if state.IsIncomplete {
 			return nil, 0, registry.ErrRebuilding
+		} else if err := s.catalog.LoadRetiredNodes(ctx); err != nil { // No write may precede the news of the nodes that the rebuild has retired.
+			return nil, 0, err
 		}
 		// results may precede the end of the rebuild, so they are read again.
 		s.rebuiltSuspension.Store(current)

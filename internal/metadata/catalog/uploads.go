@@ -138,6 +138,8 @@ func subtractCopies(copies, excluded []video.Copy) []video.Copy {
 func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, copies []video.Copy) error {
 	if err := video.ValidateStoredID(reference.ID); err != nil {
 		return err
+	} else if err := c.checkNewVersion(MarkerBatch{VideoID: reference.ID, OmitsWitnesses: true}); err != nil { // The commit would be refused too.
+		return err
 	}
 	deadline := c.Now().Add(uploadTimeout)
 	return c.updateIntent(kv.WithNewUploadHeader(ctx), reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
@@ -229,7 +231,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 			next.markers.Markers = append(next.markers.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...)
 		}
 		// The files of a first version without public files are all that there is to know about it.
-		next.markers.OmitsWitnesses = state.Current == nil && len(options.PublicPatterns) == 0
+		next.markers.OmitsWitnesses = state.Current == nil && state.GetLastOrder() == 0 && len(options.PublicPatterns) == 0
 		return next, nil
 	}
 	prepareCommit := func(ctx context.Context) (next *change, err error) {

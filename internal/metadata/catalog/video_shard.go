@@ -39,6 +39,12 @@ type change struct {
 	wasRejected bool
 }
 
+// addsVersion reports whether the change may make another version the current one.
+func (c *change) addsVersion() bool {
+	return len(c.changes) > 0 && slices.Contains(
+		[]videostate.Operation{videostate.OperationUpload, videostate.OperationRollback, videostate.OperationUndelete, videostate.OperationAdopt}, c.changes[0].Operation)
+}
+
 // update is kv.Shard.Update for a change. A write whose result or repetition is observable uses Catalog.updateOnce.
 func (s *shard) update(ctx context.Context, prepare func(context.Context) (*change, error)) error {
 	return s.Update(ctx, s.encodeChanges(prepare))
@@ -50,6 +56,11 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 		next, err := prepare(ctx)
 		if err != nil || next == nil {
 			return nil, err
+		}
+		if next.addsVersion() {
+			if err := s.catalog.checkNewVersion(next.markers); err != nil {
+				return nil, err
+			}
 		}
 		hasRole, err := s.listSiteConditions(ctx, next)
 		if err != nil {

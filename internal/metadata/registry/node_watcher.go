@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/metadata/schema"
@@ -29,9 +28,8 @@ type NodeWatcher struct {
 	lock          *semaphore.Weighted // makes the calls of Refresh sequential, and guards reportedToken
 	reportedToken string
 
-	reportMutex     sync.Mutex // guards the following fields and the calls of report
-	hasReported     bool
-	retirementTimes []time.Time
+	reportMutex sync.Mutex // guards hasReported and the calls of report
+	hasReported bool
 }
 
 // NewNodeWatcher returns a watcher that has not read the registry yet.
@@ -79,13 +77,9 @@ func (w *NodeWatcher) LoadFirst(ctx context.Context, prepare func([]cluster.Node
 	return isReported
 }
 
-// ListRetirementTimes returns when the storage nodes were retired, in the cluster's time. Only report may call it.
-func (w *NodeWatcher) ListRetirementTimes() []time.Time { return w.retirementTimes }
-
 type registryState struct {
-	limit           RosterLimit
-	nodes           []cluster.Node
-	retirementTimes []time.Time
+	limit RosterLimit
+	nodes []cluster.Node
 }
 
 func (w *NodeWatcher) readState(ctx context.Context) (state registryState, err error) {
@@ -95,22 +89,14 @@ func (w *NodeWatcher) readState(ctx context.Context) (state registryState, err e
 		return state, err
 	}
 	// These are read last, so they include every node that state.nodes lacks.
-	retired, err := w.registry.shard.Get(ctx, schema.RetiredNodePrefix, clientv3.WithPrefix())
-	if err != nil {
+	if err := w.registry.LoadRetiredNodes(ctx); err != nil {
 		return registryState{}, err
-	}
-	for _, entry := range retired.Kvs {
-		var node cluster.RetiredNode
-		if schema.DecodeValue(entry, &node) != nil {
-			node.RetiredAt = w.registry.store.Now().Unix()
-		}
-		state.retirementTimes = append(state.retirementTimes, time.Unix(node.RetiredAt, 0))
 	}
 	return state, nil
 }
 
 func (w *NodeWatcher) reportState(state registryState) {
-	w.hasReported, w.retirementTimes = true, state.retirementTimes
+	w.hasReported = true
 	w.registry.rosterLimit.Store(uint32(state.limit))
 	w.registry.SetFormatLevel(uint32(cluster.GetLowestFormatLevel(state.nodes)))
 	w.report(state.nodes)

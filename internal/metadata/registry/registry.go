@@ -7,6 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/election"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // Videos is what the registry needs from the videos' part of the catalog.
@@ -24,6 +25,8 @@ type Registry struct {
 	videos      Videos
 	formatLevel atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	rosterLimit atomic.Uint32
+	// retiredNodes is replaced, never modified.
+	retiredNodes atomic.Pointer[cluster.RetiredNodes]
 }
 
 // New returns the registry in store.

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,17 +21,56 @@ import (
 
 func formatRetiredNodeKey(id video.NodeID) string { return fmt.Sprint(schema.RetiredNodePrefix, id) }
 
+func parseRetiredNodeKey(key []byte) (video.NodeID, error) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(string(key), schema.RetiredNodePrefix), 10, 32)
+	if err != nil {
+		return 0, schema.NewDecodeError(key, "catalog key %q: %w", err)
+	}
+	return video.NodeID(id), nil
+}
+
 // ListRetiredNodes returns the storage nodes that were removed or declared lost. During a rebuild, the rosters may know of more.
 func (r *Registry) ListRetiredNodes(ctx context.Context) (cluster.RetiredNodes, error) {
 	retired := cluster.RetiredNodes{}
 	return retired, kv.ScanValues(ctx, r.shard, schema.RetiredNodePrefix, func(entry *mvccpb.KeyValue, node cluster.RetiredNode) error {
-		id, err := strconv.ParseUint(strings.TrimPrefix(string(entry.Key), schema.RetiredNodePrefix), 10, 32)
-		if err != nil {
-			return schema.NewDecodeError(entry.Key, "catalog key %q: %w", err)
+		id, err := parseRetiredNodeKey(entry.Key)
+		if err == nil {
+			retired[id] = node
 		}
-		retired[video.NodeID(id)] = node
-		return nil
+		return err
 	})
+}
+
+// GetKnownRetiredNodes returns all that LoadRetiredNodes has found. The caller must not modify them.
+func (r *Registry) GetKnownRetiredNodes() cluster.RetiredNodes {
+	return *cmp.Or(r.retiredNodes.Load(), &cluster.RetiredNodes{})
+}
+
+// LoadRetiredNodes adds to GetKnownRetiredNodes, so a delayed call undoes no later one. A node whose key is undecodable counts as just retired.
+func (r *Registry) LoadRetiredNodes(ctx context.Context) error {
+	stored, err := r.shard.Get(ctx, schema.RetiredNodePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
+	}
+	for {
+		known, merged := r.retiredNodes.Load(), cluster.RetiredNodes{}
+		if known != nil {
+			maps.Copy(merged, *known)
+		}
+		for _, entry := range stored.Kvs {
+			var node cluster.RetiredNode
+			id, err := parseRetiredNodeKey(entry.Key)
+			if err != nil || schema.DecodeValue(entry, &node) != nil {
+				node = cluster.RetiredNode{RetiredAt: r.store.Now().Unix(), MayAnswer: true}
+			}
+			if node.RetiredAt >= merged[id].RetiredAt {
+				merged[id] = node
+			}
+		}
+		if r.retiredNodes.CompareAndSwap(known, &merged) {
+			return nil
+		}
+	}
 }
 
 // addRetirement extends next to retire node in the incarnation of state, unless it is retired already.
