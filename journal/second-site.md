@@ -77,7 +77,7 @@ An expiry is recorded like a purge, and a primary that was down for a week expir
 Telling the two apart needs a new stored format, so the merge withdraws the video, keeps its bytes and reports a conflict.
 
 A takedown that changes nothing left no trace on the former primary, so a publish on the new one won. Recording all of them would turn a nightly job that repeats every period into a write for each video.
-A primary therefore records them only while a mirror's checkpoint is over 5 s old, which its gateways notice within 15 s of the link's failure.
+Recording them only while a checkpoint was over 5 s old left [a window](bugs/failback_ignores_repeated_takedown.md), so both sites now pay that cost.
 
 Hides, purges and restrictions of the availability now reach the trash too, so that an undelete does not end them.
 
