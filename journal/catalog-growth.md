@@ -65,4 +65,4 @@ with members added for the memory, but a replica's restart then takes ten times 
 - A process that starts needs one running member in its `identity.json`.
 - A backup that reads from a replica fails when that is removed, as when its member stops.
 - A restore begins with the members of `identity.json`, each holding every shard. The empty catalog can be spread before it.
-- If every disk of a former configuration is old, `identity.json` lists no later member, and no later member polls one of them, they [restart the old history](bugs/old_disks_restart_former_catalog.md).
+- Old disks of a former configuration are [refused by the storage nodes](old-catalog-disks.md).

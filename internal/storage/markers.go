@@ -20,6 +20,7 @@ const markerSyncAdvance = 24 * time.Hour
 
 func (s *server) handleMarkerProcedures() {
 	s.markers = markerstore.New(markerstore.Config{
+		ClusterID: s.Credentials.ClusterID, ShardCount: s.Credentials.ShardCount,
 		Directories: s.config.DataDir, GetDiskStates: s.listDiskStates, ScheduleSync: s.scheduleMarkerSync, Now: time.Now, Logger: s.Logger,
 		GetIncarnation: s.getIncarnation, IsDrained: s.isDrained,
 		LocateCopy: func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
@@ -30,6 +31,8 @@ func (s *server) handleMarkerProcedures() {
 	handleProcedure(s, control.NotifyDrained, s.handleDrainedNotice)
 	handleProcedure(s, control.WriteRoster, s.markers.WriteRoster)
 	handleProcedure(s, control.DescribeCopy, s.describeCopy)
+	handleProcedure(s, control.RecordCommit, s.markers.RecordCommit)
+	control.GetLastCommits.Handle(s.Mux, s.getLastCommits)
 }
 
 // HandleQuery implements transport.QueryHandler.

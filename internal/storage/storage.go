@@ -174,6 +174,7 @@ func (s *server) run(ctx context.Context, fileSystem fragmentstore.FileSystem) e
 	defer s.peers.Close()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.Serve(groupContext) })
+	go s.reportLastCommits(groupContext)
 	group.Go(func() error {
 		if err := s.start(groupContext, fileSystem); err != nil && ctx.Err() == nil {
 			return err

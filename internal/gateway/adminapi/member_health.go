@@ -85,6 +85,9 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 		}
 		conditions = append(conditions, condition)
 	}
+	if refusal := r.findRefusal(); refusal != "" {
+		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: refusal})
+	}
 	if len(r.pendingSteps) > 0 {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the metadata members are being changed: " + r.pendingSteps[0]})
 	}
@@ -103,6 +106,17 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: message})
 	}
 	return conditions
+}
+
+func (r memberReport) findRefusal() string {
+	for _, status := range r.statuses {
+		for _, shard := range status.Shards {
+			if shard.Refusal != "" {
+				return shard.Refusal
+			}
+		}
+	}
+	return ""
 }
 
 func (r memberReport) listFullShards() (indexes []int) {

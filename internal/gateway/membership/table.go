@@ -77,5 +77,5 @@ func (t *Table) WaitUntilLoaded(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-time.After(WaitTimeout):
 	}
-	return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached no metadata member that serves")
+	return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached no metadata member that serves: see vodstore catalog status")
 }

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -58,7 +57,7 @@ type Config struct {
 	Addresses       kv.ShardAddresses // to listen on
 	ElectionTimeout time.Duration
 	LogLevel        slog.Level
-	RefusesClients  func() bool
+	GetRefusal      func() error // returns why the replica answers no client, or nil
 	Peers           PeerVerifier
 	Committed       *control.ShardConfiguration // as in Files.Install
 	quotaBytes      int64                       // 0 selects QuotaBytes
@@ -66,20 +65,20 @@ type Config struct {
 
 // Server is a running replica.
 type Server struct {
-	etcd           *etcdserver.EtcdServer
-	files          *Files
-	configuration  atomic.Pointer[control.ShardConfiguration] // the last result of GetConfiguration
-	database       atomic.Pointer[checkedBackend]
-	damage         damageReport
-	isOverQuota    atomic.Bool
-	currentAt      atomic.Pointer[time.Time] // the start of the last successful WaitForCommits
-	refusesClients func() bool
-	peerServer     *http.Server
-	peerTransports []*http.Transport
-	clientServer   *grpc.Server
-	failures       chan error
-	indexing       sync.WaitGroup
-	stopIndexing   context.CancelFunc
+	etcd            *etcdserver.EtcdServer
+	files           *Files
+	configuration   atomic.Pointer[control.ShardConfiguration] // the last result of GetConfiguration
+	database        atomic.Pointer[checkedBackend]
+	damage          damageReport
+	isOverQuota     atomic.Bool
+	currentAt       atomic.Pointer[time.Time] // the start of the last successful WaitForCommits
+	getOwnerRefusal func() error
+	peerServer      *http.Server
+	peerTransports  []*http.Transport
+	clientServer    *grpc.Server
+	failures        chan error
+	indexing        sync.WaitGroup
+	stopIndexing    context.CancelFunc
 }
 
 // StartServer runs etcd on the replica's files. It opens only two listeners, both with mutual TLS;
@@ -94,7 +93,7 @@ func StartServer(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{etcd: etcd, files: c.Files, refusesClients: c.RefusesClients, failures: make(chan error, 3)}
+	s := &Server{etcd: etcd, files: c.Files, getOwnerRefusal: c.GetRefusal, failures: make(chan error, 3)}
 	s.configuration.Store(configuration)
 	s.installChecks(&content.table)
 	s.installPeerDialer(&c)
@@ -143,11 +142,8 @@ func (c *Config) checkShardCount(ctx context.Context, request any, _ *grpc.Unary
 
 // getRefusal returns the error that sends a client to another member, or nil.
 func (s *Server) getRefusal() error {
-	if err := s.GetDamage(); err != nil {
+	if err := cmp.Or(s.GetDamage(), s.getOwnerRefusal()); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
-	}
-	if s.refusesClients() {
-		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil
 }
@@ -181,7 +177,7 @@ func (s refusingStream) SendMsg(message any) error {
 	return s.ServerStream.SendMsg(message)
 }
 
-// NewLocalClient returns a client that bypasses the listener and RefusesClients.
+// NewLocalClient returns a client that bypasses the listener and GetRefusal.
 func (s *Server) NewLocalClient() clientv3.KV {
 	return clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewKVServer(s.etcd)), nil)
 }

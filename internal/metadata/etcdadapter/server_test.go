@@ -36,7 +36,7 @@ func newTestConfig(t *testing.T) Config {
 	require.NoError(t, files.Install(nil, 0, files.NewInitialConfiguration()))
 	return Config{
 		Node: process, Files: files, Addresses: kv.ShardAddresses{Client: anyPort, Peer: anyPort},
-		ElectionTimeout: 100 * time.Millisecond, RefusesClients: func() bool { return false },
+		ElectionTimeout: 100 * time.Millisecond, GetRefusal: func() error { return nil },
 	}
 }
 

@@ -70,7 +70,12 @@ func (s *Store) ShardCount() int { return len(s.Shards) }
 
 // GetShardIndex returns the shard that holds every key of the video. The hash is a stored format.
 func (s *Store) GetShardIndex(videoID string) int {
-	return int(xxh3.HashString(videoID) % uint64(len(s.Shards)))
+	return GetShardIndex(videoID, len(s.Shards))
+}
+
+// GetShardIndex is Store.GetShardIndex without a connection.
+func GetShardIndex(videoID string, shardCount int) int {
+	return int(xxh3.HashString(videoID) % uint64(shardCount))
 }
 
 // ForEachShard calls task for all shards concurrently and returns the first error.

@@ -67,6 +67,7 @@ func (e Editor) ChangeMembers(ctx context.Context, change api.CatalogMembersChan
 		} else if err := e.checkMembers(ctx, plan, added, survey); err != nil {
 			return nil, err
 		}
+		plan.IsUnrecorded = true
 		return &kv.Change{
 			Conditions: []clientv3.Cmp{kv.HasRevision(schema.MemberPlanKey, revision)},
 			Operations: []clientv3.Op{clientv3.OpPut(schema.MemberPlanKey, schema.EncodeValue(plan))},

@@ -22,6 +22,8 @@ type Plan struct {
 	Shards       [][]string // the names of each shard's voters
 	// RemovedNames let a removal be repeated.
 	RemovedNames []string
+	// IsUnrecorded defers the steps until the storage nodes have stored the plan's revision.
+	IsUnrecorded bool `cbor:",omitempty"`
 }
 
 // ReadPlan returns nil if the members have not been changed.

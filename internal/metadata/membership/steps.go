@@ -31,6 +31,9 @@ type Step struct {
 // FindStep adds before it removes. It changes the voters only while all that stay serve with configuration, so that
 // no step lowers the number of tolerated failures below the plan's, and every voter knows each possible leader.
 func (p *Plan) FindStep(shardIndex int, configuration *control.ShardConfiguration, survey *kv.Survey) Step {
+	if p.IsUnrecorded {
+		return Step{Action: ActionWait, Detail: "waiting for a majority of the storage nodes to record the plan"}
+	}
 	names := p.Shards[shardIndex]
 	isCurrent := func(replica control.Replica) bool {
 		return AreCurrent([]control.Replica{replica}, shardIndex, configuration, survey)
@@ -77,7 +80,7 @@ func AreCurrent(replicas []control.Replica, shardIndex int, configuration *contr
 			return true
 		}
 		shard := status.Shards[shardIndex]
-		return !shard.HasLeader || shard.Configuration == nil || shard.Configuration.CountSteps() != configuration.CountSteps()
+		return !shard.HasLeader || shard.IsUnconfirmed || shard.Configuration == nil || shard.Configuration.CountSteps() != configuration.CountSteps()
 	})
 }
 

@@ -40,6 +40,11 @@ func (r *Registry) ReadControlState(ctx context.Context, otherKeys ...string) (s
 
 func (s *controlState) IsIncomplete() bool { return s.isClosed || s.Rebuild.IsIncomplete }
 
+// AwaitsRebuild reports whether a shard in shardIncarnation opens only after a rebuild that has yet to read every marker.
+func (s *controlState) AwaitsRebuild(shardIncarnation uint64) bool {
+	return s.Snapshot[schema.RestoreKey] != nil || s.Rebuild.IsIncomplete && s.Rebuild.AppliedPartitionCount == 0 && shardIncarnation >= s.Rebuild.Incarnation
+}
+
 func IsShardClosed(stored kv.Snapshot) bool {
 	return string(stored[schema.ReconcileKey].GetValue()) == schema.EncodeValue(uint64(0))
 }

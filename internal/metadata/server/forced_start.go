@@ -28,7 +28,7 @@ const forcedRecoverySuffix = ".recovery"
 func (m *member) forceRecovery(_ context.Context, request *control.ForceRecoveryRequest) (*control.Empty, error) {
 	var writes errgroup.Group
 	for _, replica := range m.replicas {
-		if status := replica.getStatus(); !status.HasLeader && (!status.IsNonVoter || status.Started) {
+		if status := replica.getStatus(); (!status.HasLeader || status.IsUnconfirmed) && (!status.IsNonVoter || status.Started) {
 			writes.Go(func() error { return replica.saveForcedRecovery(request) })
 		}
 	}
@@ -70,8 +70,6 @@ func (r *replica) loadForcedRecovery() {
 	}
 	r.forcedRecovery.Store(&control.ForceRecoveryRequest{Incarnation: incarnation})
 }
-
-func (r *replica) refusesClients() bool { return r.forcedRecovery.Load() != nil }
 
 func (r *replica) closeForcedShard(ctx context.Context, server *etcdadapter.Server) {
 	request := r.forcedRecovery.Load()

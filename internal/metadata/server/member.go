@@ -57,10 +57,12 @@ type Config struct {
 
 // member is the state of the process.
 type member struct {
-	config   Config
-	node     *node.Node
-	replicas []*replica
-	peers    *peerProcesses
+	config         Config
+	node           *node.Node
+	replicas       []*replica
+	peers          *peerProcesses
+	store          *catalog.Catalog
+	storageReports *storageReports
 	// survey is at most a few seconds old, and nil before the first.
 	survey    atomic.Pointer[kv.Survey]
 	layout    atomic.Pointer[control.CatalogLayout] // of survey
@@ -118,7 +120,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.Close()
+	self.store, self.storageReports = store, newStorageReports(process.Credentials)
 	store.ServeUsedShard(process.Mux)
+	control.ReportLastCommits.Handle(process.Mux, self.storageReports.receiveReport)
 	process.Listener = fdlimit.LimitListener(process.Listener, maxControlDescriptorShare, process.Logger)
 	control.GetShardChecksum.Handle(process.Mux, self.getShardChecksum)
 	control.AnnounceMembers.Handle(process.Mux, self.contacts.receiveAnnouncement)
@@ -148,7 +152,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		self.followPlan(ctx, store.Store)
+		self.followPlan(ctx)
 		return nil
 	})
 	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })

@@ -10,10 +10,14 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/membership"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -27,11 +31,11 @@ var errOutdated = errors.New("the replica has no leader, and lacks a change of t
 
 // followPlan moves the shards that this member leads towards the plan, until ctx ends. It keeps no
 // state, so the next leader continues after a crash.
-func (m *member) followPlan(ctx context.Context, store *kv.Store) {
+func (m *member) followPlan(ctx context.Context) {
 	for delay := planInterval; wait.Sleep(ctx, delay); {
 		delay = planInterval
 		readContext, cancel := context.WithTimeout(ctx, stepTimeout)
-		plan, _, err := membership.ReadPlan(readContext, store)
+		plan, revision, err := membership.ReadPlan(readContext, m.store.Store)
 		cancel()
 		if err != nil || plan == nil {
 			continue
@@ -41,16 +45,40 @@ func (m *member) followPlan(ctx context.Context, store *kv.Store) {
 			m.node.Logger.Error("save "+contactsFile, "error", err)
 			continue
 		}
+		if plan.IsUnrecorded && m.replicas[0].getStatus().IsLeader {
+			if err := m.recordPlan(ctx, *plan, revision); err != nil {
+				m.node.Logger.Warn("the change of members waits for the storage nodes", "error", err)
+			} else {
+				delay = 0
+			}
+		}
 		getSurvey := sync.OnceValue(func() *kv.Survey { return m.surveyMembers(ctx) })
 		var steps sync.WaitGroup
 		for _, replica := range m.replicas {
-			if status := replica.getStatus(); status.IsLeader && !plan.IsReached(replica.shardIndex, status.Configuration) {
+			if status := replica.getStatus(); status.IsLeader && !status.IsUnconfirmed && !plan.IsReached(replica.shardIndex, status.Configuration) {
 				delay = stepInterval
 				steps.Go(func() { replica.takeStep(ctx, plan, getSurvey()) })
 			}
 		}
 		steps.Wait()
 	}
+}
+
+// recordPlan allows the steps of plan, once the storage nodes would refuse to confirm a disk from before it.
+func (m *member) recordPlan(ctx context.Context, plan membership.Plan, revision int64) error {
+	fence, err := m.store.GetFence(ctx)
+	if err != nil {
+		return err
+	}
+	nodes, err := listActiveStorageNodes(ctx, m.store.Registry)
+	if err != nil {
+		return err
+	} else if err := recordCommit(ctx, m.node.Credentials, nodes, control.Commit{Incarnation: fence.Incarnation, Revision: revision}); err != nil {
+		return err
+	}
+	plan.IsUnrecorded = false
+	_, err = m.store.Shards[0].Txn(ctx).If(kv.HasRevision(schema.MemberPlanKey, revision)).Then(clientv3.OpPut(schema.MemberPlanKey, schema.EncodeValue(plan))).Commit()
+	return err
 }
 
 func (r *replica) takeStep(ctx context.Context, plan *membership.Plan, survey *kv.Survey) {
@@ -129,7 +157,7 @@ func (r *replica) waitUntilAssigned(ctx context.Context) {
 
 func (r *replica) removeFiles() {
 	err := r.files.Remove()
-	for _, suffix := range []string{incarnationSuffix, forcedRecoverySuffix} {
+	for _, suffix := range []string{incarnationSuffix, forcedRecoverySuffix, unconfirmedSuffix} {
 		if removalErr := os.Remove(r.files.Directory + suffix); !errors.Is(removalErr, fs.ErrNotExist) {
 			err = errors.Join(err, removalErr)
 		}
@@ -137,7 +165,7 @@ func (r *replica) removeFiles() {
 	r.logger.Info("deleted the removed replica", "error", err)
 	r.forcedRecovery.Store(nil)
 	r.mutex.Lock()
-	r.status.Incarnation, r.status.Damage, r.isDamaged = 0, "", false
+	r.status.Incarnation, r.status.Damage, r.status.IsUnconfirmed, r.isDamaged = 0, "", false, false
 	r.mutex.Unlock()
 	r.loadPosition()
 	debug.FreeOSMemory()

@@ -102,7 +102,8 @@ func checkRecoverable(voters []kv.MemberStatus, shardIndex int) (isServing bool,
 			failures = append(failures, fmt.Errorf("%s: %w", status.Name, status.Err))
 			continue
 		}
-		isServing, hasData = isServing && status.Shards[shardIndex].HasLeader, hasData || !status.Shards[shardIndex].Position.IsZero()
+		shard := status.Shards[shardIndex]
+		isServing, hasData = isServing && shard.HasLeader && !shard.IsUnconfirmed, hasData || !shard.Position.IsZero()
 	}
 	if reachableCount := len(voters) - len(failures); reachableCount <= len(voters)/2 {
 		return false, fmt.Errorf("shard %d: %d of %d members are reachable, expected a majority; start replacements on empty data directories: %w",

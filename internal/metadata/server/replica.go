@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -38,6 +40,9 @@ type replica struct {
 	forcedRecovery atomic.Pointer[control.ForceRecoveryRequest]
 	// forcedRecoveryMutex guards the changes of forcedRecovery and of its file.
 	forcedRecoveryMutex sync.Mutex
+	// isConfirmed means that this process has seen the shard's present history. confirmationErr is why it has not, or nil.
+	isConfirmed     atomic.Bool
+	confirmationErr atomic.Pointer[error]
 	// committed is the configuration with which prepareFiles has decided to start, or nil.
 	committed *control.ShardConfiguration
 	// previousRevision is the revision at the shard's previous turn for compaction.
@@ -57,6 +62,7 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
 	opened.loadForcedRecovery()
+	opened.status.IsUnconfirmed = fileutil.Exist(files.Directory + unconfirmedSuffix)
 	var err error
 	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
 	if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
@@ -94,7 +100,9 @@ func (r *replica) getStatus() control.ShardStatus {
 		status.Configuration, status.ReplicaID = server.GetConfiguration(), state.ReplicaID
 		own := status.Configuration.FindReplica(r.member.config.Name)
 		status.IsNonVoter = own == nil || own.IsLearner
-		status.HasLeader = state.LeaderID != 0 && caughtUpAt != nil && !isStalled && !r.refusesClients() && own != nil
+		refusal := *cmp.Or(r.confirmationErr.Load(), new(error))
+		// A replica that only waits for storage nodes counts as ready, because they may be started only then.
+		status.HasLeader = state.LeaderID != 0 && caughtUpAt != nil && !isStalled && r.forcedRecovery.Load() == nil && !errors.Is(refusal, errOldDisks) && own != nil
 		status.IsLeader = state.IsLeader && !isStalled
 		status.AppliedIndex, status.DatabaseBytes, status.IsOverQuota = state.AppliedIndex, state.DatabaseBytes, state.IsOverQuota
 		status.HasCommits = status.HasCommits || caughtUpAt != nil
@@ -102,6 +110,8 @@ func (r *replica) getStatus() control.ShardStatus {
 			status.Position = control.LogPosition{Term: state.Term, Index: state.AppliedIndex}
 		}
 		switch {
+		case refusal != nil && state.LeaderID != 0 && !isStalled:
+			status.Detail, status.Refusal = refusal.Error(), refusal.Error()
 		case status.IsLeader:
 			status.Detail = "leader"
 		case status.HasLeader && status.IsNonVoter:
@@ -178,6 +188,9 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 		switch decision.action {
 		case actionUseDisk:
 			r.committed = configuration
+			if !slices.ContainsFunc(reports, func(member report) bool { return member.HasCommits }) { // catalog.CheckNotReplaced guards an empty shard.
+				r.isConfirmed.Store(true)
+			}
 			return nil
 		case actionStartEmpty:
 			r.committed = configuration
@@ -189,6 +202,7 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 			err := r.copyShard(ctx, reports)
 			r.loadPosition()
 			if err == nil {
+				r.isConfirmed.CompareAndSwap(false, hasConfirmedVoter(configuration, survey, r.shardIndex))
 				return nil
 			}
 			r.setState(false, err.Error())

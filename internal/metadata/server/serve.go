@@ -20,10 +20,13 @@ func (r *replica) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.saveConfirmation(r.isConfirmed.Load()); err != nil {
+		return err
+	}
 	r.setState(true, "loading the database")
 	server, err := etcdadapter.StartServer(etcdadapter.Config{
 		Node: r.member.node, Files: r.files, ShardIndex: r.shardIndex, Addresses: addresses, ElectionTimeout: config.ElectionTimeout, LogLevel: config.LogLevel,
-		RefusesClients: r.refusesClients, Peers: r.member.peers, Committed: r.committed,
+		GetRefusal: r.getRefusal, Peers: r.member.peers, Committed: r.committed,
 	})
 	if err != nil {
 		return err
@@ -39,6 +42,7 @@ func (r *replica) serve(ctx context.Context) error {
 	defer monitors.Wait()
 	defer cancel()
 	monitors.Go(func() { r.trackProgress(ctx, server) })
+	monitors.Go(func() { r.confirmHistory(ctx, server) })
 	monitors.Go(func() { scrubDatabase(ctx, server) })
 	monitors.Go(func() { wait.Repeat(ctx, comparisonInterval, func() { r.compareWithMajority(ctx, server) }) })
 	r.previousRevision = 0
@@ -52,7 +56,7 @@ func (r *replica) serve(ctx context.Context) error {
 			if err := server.GetDamage(); err != nil {
 				return err
 			}
-			if r.getStatus().HasLeader {
+			if status := r.getStatus(); status.HasLeader && !status.IsUnconfirmed {
 				servedAt = time.Now()
 			}
 			if err := r.checkConfiguration(r.member.survey.Load(), servedAt); err != nil {

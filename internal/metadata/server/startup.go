@@ -53,7 +53,8 @@ func decideReplicaStart(name string, configuration *control.ShardConfiguration, 
 	}
 	var voters []report
 	for index, member := range reports {
-		if member.ReplicaID != 0 && member.ReplicaID != configuration.Replicas[index].ID { // The disk is from before a removal.
+		isRemoved := member.ReplicaID != 0 && member.ReplicaID != configuration.Replicas[index].ID
+		if isRemoved || member.IsUnconfirmed && member.isOutdated(configuration) { // The latter has held an election in a former configuration.
 			member.Position = control.LogPosition{}
 		}
 		if !configuration.Replicas[index].IsLearner {

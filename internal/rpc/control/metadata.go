@@ -70,6 +70,10 @@ type ShardStatus struct {
 	ReplicaID uint64 `json:"replica_id,omitempty"`
 	// IsNonVoter means that the member is a learner of the shard, or has no part in it.
 	IsNonVoter bool `json:"is_non_voter,omitempty"`
+	// IsUnconfirmed means that the replica's history may have begun on old disks. A running one refuses clients.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
+	// Refusal is why such a replica has failed its last comparison with the storage nodes.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // ShardChecksumRequest selects the entries of a shard up to Revision, or all for 0.

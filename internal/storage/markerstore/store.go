@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ var errNoWritableDisk = errors.New("no disk is writable")
 
 // Config holds a Store's dependencies. A disk's index is that of its directory.
 type Config struct {
+	ClusterID     string
+	ShardCount    int
 	Directories   []string
 	LocateCopy    func(video.CopyKey) (diskIndex int, isStored bool)
 	GetDiskStates func() []api.DiskState
@@ -45,20 +48,23 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config       Config
-	logs         []*markerlog.Log
-	snapshotLock *semaphore.Weighted // guards snapshot
-	snapshot     *snapshot
-	removals     recentRemovals
-	writes       recentWrites
-	clusterTime  atomic.Int64              // of the controller's last poll, in Unix seconds
-	polledAt     atomic.Pointer[time.Time] // the monotonic time of that poll, or nil
+	config          Config
+	logs            []*markerlog.Log
+	snapshotLock    *semaphore.Weighted // guards snapshot
+	snapshot        *snapshot
+	removals        recentRemovals
+	writes          recentWrites
+	commits         lastCommits
+	commitFileLocks []sync.Mutex
+	clusterTime     atomic.Int64              // of the controller's last poll, in Unix seconds
+	polledAt        atomic.Pointer[time.Time] // the monotonic time of that poll, or nil
 }
 
 // New returns a Store that has not accessed its directories yet.
 func New(config Config) *Store {
 	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1), removals: recentRemovals{completeSince: time.Now(), logRequests: make(chan struct{}, 1)}}
 	store.writes.current, store.writes.completeSince, store.writes.currentSince = map[uint64]lastWrite{}, time.Now(), time.Now()
+	store.commits.shards, store.commitFileLocks = make([]control.Commit, config.ShardCount), make([]sync.Mutex, len(config.Directories))
 	for _, directory := range config.Directories {
 		store.logs = append(store.logs, markerlog.New(directory))
 	}
@@ -106,6 +112,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		s.removals.addMarkers(request.Markers)
 	}
 	s.writes.addRequest(request, *incarnation)
+	s.addCommit(request, current)
 	var appends errgroup.Group
 	for diskIndex, markers := range byDisk {
 		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })
@@ -118,7 +125,15 @@ func (s *Store) appendDurably(ctx context.Context, diskIndex int, markers []vide
 	if err != nil {
 		return err
 	}
-	return s.logs[diskIndex].Sync(ctx, group, func(sync func()) error { return s.config.ScheduleSync(ctx, diskIndex, sync) })
+	return s.logs[diskIndex].Sync(ctx, group, func(syncLog func()) error {
+		return s.config.ScheduleSync(ctx, diskIndex, func() {
+			// This follows the end of the group, and so includes the commits of all its markers. A takedown must succeed without it.
+			syncLog()
+			if err := s.saveCommits(diskIndex); err != nil {
+				s.config.Logger.Warn("last commits not saved", "directory", s.config.Directories[diskIndex], "error", err)
+			}
+		})
+	})
 }
 
 // MarkPulledCopy makes a version's record follow its moves and repairs.

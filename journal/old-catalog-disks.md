@@ -1,0 +1,43 @@
+# A restarted catalog asks the storage nodes
+
+**Problem.** If every voter of a shard restarts on an old disk, no member can tell. That was the cause of [old_disks_restart_former_catalog](bugs/old_disks_restart_former_catalog.md).
+It needs no change of members: a sole member that is restored from a machine's snapshot has the same effect.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Storage nodes keep only the plan of members | It leaves the sole member without a change. |
+| Members start no replica before the storage nodes have answered | The list of nodes and the revision are in the database and its log, and only a running replica has both. A script that waits for the members before it starts the storage nodes would hang. |
+| A key in the shard closes it, and the controller opens it | A restart would need a controller, and the old catalog's controller would act. |
+| The catalog opens, and a storage node closes it later | Lookups get 404 until then. |
+| An old catalog rebuilds itself | The later members may be serving behind a partition. |
+| The revision in each marker | A node would have to read its whole log at each start. |
+| **A file with each shard's last commit, and a replica that refuses clients until it is confirmed** | Chosen. |
+
+## Design
+
+- A storage node writes the incarnation and revision of each write to `commits`, in the operation that syncs the marker. That is one more synchronous write in place, of 32 bytes for each shard.
+- A plan of members takes no step until most storage nodes have stored its revision in the same file.
+- After a restart of all voters, the shard elects a leader and refuses clients. Its revision cannot advance meanwhile, because the catalog has no leases.
+  It opens once a majority of the active storage nodes has answered, none knows a later commit, and each planned member that is not yet a voter answers. The last covers a disk from between two steps.
+- A voter that has served since its process started confirms the others, so only a restart of all of them needs storage nodes.
+- The members call the nodes, which answer before they have indexed their disks. A starting node also calls the members, because its address may have changed.
+- A node of v0.7.0 counts as having answered, so no format level is needed.
+- An old history has held an election, so its term may be the highest. A file marks an unconfirmed replica, which counts as empty beside a later configuration.
+- A closed, restoring or never used shard skips the comparison. Its rebuild reads every marker anyway.
+
+**Why a majority.** All but 4 nodes would be exact for every write, but 1,800 servers rarely return with only 4 missing. A majority is exact for the plan, and in a cluster of 12 nodes for each write on 6 of them, where 8 is the usual least.
+In a large cluster, a disk that lacks exactly one write passes if all of its nodes are in the half that has not answered.
+
+## Costs
+
+- A catalog whose members all restart stays closed while half of the storage nodes are down. `vodstore catalog recover` ends that wait, and a rebuild follows.
+- If the replicas that count as empty leave no majority, the later members also need `vodstore catalog recover`.
+
+## Wrong guesses
+
+- The first draft let every shard open once shard 0 was closed. A forced recovery closes the shards one at a time, so another could have served old records in between.
+- A replica that waits was first to be unready. The installation tests start the storage nodes only after `vodstore catalog status` succeeds, as an operator's script may.
