@@ -49,6 +49,8 @@ type gateway struct {
 	// plannedAt is the beginning of the step that made the last plan with budgets.
 	plannedAt  time.Time
 	maxPlanAge time.Duration
+	// failedAt is when the leader was stopped, or zero. recoveredAt is the arrival of the first budgets that were planned after that.
+	failedAt, recoveredAt time.Time
 }
 
 func drawVideoIndex(uniform float64, videoCount int) int {
@@ -64,6 +66,9 @@ func (g *gateway) receivePlan(poll *gatewayPoll) *control.Empty {
 	defer g.mutex.Unlock()
 	if poll.Plan != nil && poll.Plan.Admission.GatewayCount > 0 {
 		g.maxPlanAge, g.plannedAt = max(g.maxPlanAge, time.Since(g.plannedAt)), time.Unix(0, int64(poll.Plan.ID))
+		if g.plannedAt.After(g.failedAt) && g.recoveredAt.Before(g.failedAt) {
+			g.recoveredAt = time.Now()
+		}
 	}
 	return &control.Empty{}
 }
@@ -102,6 +107,34 @@ func (s *simulation) takeMaxPlanAge() (age time.Duration) {
 		g.mutex.Unlock()
 	}
 	return age
+}
+
+func (s *simulation) recordLeaderFailure() {
+	failedAt := time.Now()
+	for _, g := range s.gateways {
+		g.mutex.Lock()
+		g.failedAt = failedAt
+		g.mutex.Unlock()
+	}
+}
+
+// takeFailoverSummary returns the time until the last gateway had new budgets, or "" if no leader has failed since the previous call.
+func (s *simulation) takeFailoverSummary() (summary string) {
+	var longest time.Duration
+	for _, g := range s.gateways {
+		g.mutex.Lock()
+		failedAt, recoveredAt := g.failedAt, g.recoveredAt
+		g.failedAt = time.Time{}
+		g.mutex.Unlock()
+		if failedAt.IsZero() {
+			continue
+		} else if recoveredAt.Before(failedAt) {
+			return ", never renewed after the failure"
+		}
+		longest = max(longest, recoveredAt.Sub(failedAt))
+		summary = fmt.Sprintf(", renewed %.2f s after the failure", longest.Seconds())
+	}
+	return summary
 }
 
 func (s *simulation) addGateway(ctx context.Context) error {

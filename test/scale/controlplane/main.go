@@ -35,7 +35,7 @@ type options struct {
 	BasePort     int           `default:"8000" help:"First port; each member needs two for each shard."`
 	Phase        time.Duration `default:"30s" help:"Least length of each phase."`
 	PhaseTimeout time.Duration `default:"30m" help:"Fail if a phase is incomplete after this time."`
-	Phases       []string      `default:"start,steady,restart-node,add-node,kill-leader,pause-leader,lose-node,lose-zone" enum:"start,steady,restart-node,add-node,kill-leader,pause-leader,lose-node,lose-zone" help:"Phases, in order."`
+	Phases       []string      `default:"start,steady,restart-node,add-node,kill-leader,pause-leader,lose-node,lose-zone" enum:"start,steady,restart-members,restart-node,add-node,kill-leader,pause-leader,lose-node,lose-zone" help:"Phases, in order."`
 	MaxPlanAge   time.Duration `help:"Fail if budgets get older than this, except at the start and in a failover."`
 	Output       string        `type:"existingdir" help:"Directory for the logs, and for a CPU profile of the leader in each phase."`
 }
@@ -70,8 +70,9 @@ func (s *simulation) getPhase(ctx context.Context, name string) phase {
 		}
 	}
 	return map[string]phase{
-		"start":  {func() error { return s.startControllers(ctx) }, isCounted, true},
-		"steady": {begin: func() error { return nil }},
+		"start":           {func() error { return s.startControllers(ctx) }, isCounted, true},
+		"steady":          {begin: func() error { return nil }},
+		"restart-members": {begin: func() error { return s.restartMembers(ctx) }},
 		"restart-node": {begin: func() error {
 			s.nodes[2].inventoryID.Add(1)
 			return nil
@@ -127,8 +128,8 @@ func (s *simulation) measurePhase(ctx context.Context, name string) error {
 		}
 	}
 	seconds, planAge := time.Since(startedAt).Seconds(), s.takeMaxPlanAge()
-	fmt.Printf("\n%s: %.0f s, complete after %.0f s; oldest budgets %.2f s; %s; %d degraded videos, %d repairs and %d moves in this term\n", name, seconds,
-		completedAfter.Seconds(), planAge.Seconds(), s.lookups.takeSummary(), status.Durability.DegradedVideos, status.Repairs.Completed, status.Moves.Completed)
+	fmt.Printf("\n%s: %.0f s, complete after %.0f s; oldest budgets %.2f s%s; %s; %d degraded videos, %d repairs and %d moves in this term\n", name, seconds,
+		completedAfter.Seconds(), planAge.Seconds(), s.takeFailoverSummary(), s.lookups.takeSummary(), status.Durability.DegradedVideos, status.Repairs.Completed, status.Moves.Completed)
 	fmt.Println(strings.Join(s.network.takeTraffic(seconds), "; "))
 	fmt.Println(usage.TableHeader)
 	s.readUsage().PrintSince(before, name)

@@ -169,8 +169,27 @@ func (s *simulation) replaceLeader(ctx context.Context, signal syscall.Signal) e
 	if err := s.processes.Signal(controllerNames[s.leaderIndex], signal); err != nil {
 		return err
 	}
+	s.recordLeaderFailure()
 	s.leaderIndex = 1 - s.leaderIndex
 	return s.startLeaderAndStandby(ctx)
+}
+
+// restartMembers kills all members, and returns once the catalog answers again.
+func (s *simulation) restartMembers(ctx context.Context) error {
+	names := s.processes.ListNames(cluster.RoleMetadata)
+	for _, name := range names {
+		s.processes.Kill(name)
+	}
+	startedAt := time.Now()
+	for _, name := range names {
+		if err := s.processes.Restart(name); err != nil {
+			return err
+		}
+	}
+	for s.catalogs[0].CheckComplete(ctx) != nil && wait.Sleep(ctx, 100*time.Millisecond) {
+	}
+	log.Printf("the catalog answered %.1f s after its restart", time.Since(startedAt).Seconds())
+	return ctx.Err()
 }
 
 func (s *simulation) getLeaderAddress() string {
