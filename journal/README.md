@@ -66,6 +66,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 ## Catalog
 
 - [metadata-startup](metadata-startup.md): Rejoining with an old or empty disk.
+- [old-catalog-disks](old-catalog-disks.md): A restarted catalog asks the storage nodes whether its disks are old.
 - [catalog-client](catalog-client.md): Hedged reads, and retries by identity.
 - [catalog-rebuild](catalog-rebuild.md): Rebuilding records from the storage nodes.
 - [pending-writes](pending-writes.md): Showing a write only after its markers.
