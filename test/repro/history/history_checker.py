@@ -54,10 +54,24 @@ def apply_operation(state, operation):
     return state if digest == current else None
 
 
+def group_unknown_writes(operations):
+    """Return the writes with an unknown outcome by start, each with the mask of the earlier ones that have the same effect.
+    No answer distinguishes uploads whose digest no other request names, so a search needs only the earliest unused one."""
+    counts = collections.Counter(operation.get(key) for operation in operations for key in ("digest", "replaced", "condition", "path_digest"))
+    masks, grouped = collections.defaultdict(int), []
+    for index, write in enumerate(sorted(filter(is_unknown, operations), key=lambda operation: operation["start"])):
+        if write["kind"] == "put" and counts[write["digest"]] == 1:
+            write = {**write, "digest": "unobserved"}
+        effect = (write["kind"], write.get("digest"), write.get("condition"))
+        grouped.append((write, masks[effect]))
+        masks[effect] |= 1 << index
+    return grouped
+
+
 def find_nonlinearizable(operations):
     """Return None, or the operation at which the longest linearization ends. Writes with an unknown outcome are optional."""
     known = sorted((operation for operation in operations if not is_unknown(operation)), key=lambda operation: operation["start"])
-    unknown = [operation for operation in operations if is_unknown(operation)]
+    unknown = group_unknown_writes(operations)
     stack, visited, furthest = [(0, 0, (None, frozenset(), False))], collections.defaultdict(list), (-1, None)
     for _ in range(3_000_000):
         if not stack:
@@ -81,8 +95,8 @@ def find_nonlinearizable(operations):
         if reads:
             stack.append(reads[0])
             continue
-        stack += [(known_mask, unknown_mask | 1 << index, next_state) for index, operation in enumerate(unknown)
-                  if not unknown_mask >> index & 1 and operation["start"] <= earliest["end"] and (next_state := apply_operation(state, operation)) not in (None, state)]
+        stack += [(known_mask, unknown_mask | 1 << index, next_state) for index, (operation, earlier_mask) in enumerate(unknown)
+                  if unknown_mask & (earlier_mask | 1 << index) == earlier_mask and operation["start"] <= earliest["end"] and (next_state := apply_operation(state, operation)) not in (None, state)]
         stack += successors[::-1]
     return {"kind": "search limit exceeded", "id": operations[0]["id"]}
 
@@ -150,6 +164,13 @@ class Checker:
                         self.add_violation("C35 removed version listed", operation, other[:8])
             if kind == "rollback" and status == 200 and removed_at.get(digest, math.inf) < operation["start"]:
                 self.add_violation("K9 rollback to a removed version", operation)
+            if kind == "purge" and digest in seen_at:
+                others = [write for write in purges if write is not operation and write["digest"] in (None, digest) and write["start"] < operation["end"]]
+                if "in the trash" in operation.get("detail", ""):
+                    if any(write["digest"] and write.get("purged_count") and write["end"] < operation["start"] for write in others):
+                        self.add_violation("K9 purged version is in the trash", operation)
+                elif status == 200 and not others and any(not is_unknown(write) and seen_at[digest] < write["start"] and write["end"] < operation["start"] for write in deletes):
+                    self.add_violation("K9 purge of a version in the trash succeeds", operation)
             if kind not in ("resource", "authorize", "file") or digest not in puts:
                 continue
             resource, is_served = operation.get("resource", "poster.jpg"), 200 <= status < 300
@@ -200,8 +221,11 @@ class Checker:
             final = max(listings, key=lambda operation: operation["start"])
             for put in operations:
                 if put["kind"] == "put" and put["status"] == 201 and put["digest"] not in final.get("retained", []) + [final.get("digest")] and put["end"] < final["start"]:
-                    # The event of a delete names the current version, and its path_prefix covers all.
-                    if not has_event(("version_purged",), put["version"], put["start"]) and not has_event(("video_deleted",), None, put["start"] + TAKEDOWN_SECONDS - 0.1):
+                    # The event of a delete names the current version, and its path_prefix covers all. It is due 10 s after the last proof that this one existed.
+                    existed_at = max(read["start"] for read in operations if 200 <= read["status"] < 300 and read["kind"] in ("put", "rollback", "get", "list", "versions", "source", "start")
+                                     and put["digest"] in (read.get("digest"), read.get("replaced"), *read.get("retained", [])))
+                    due_at = existed_at + TAKEDOWN_SECONDS - 0.1
+                    if not has_event(("version_purged",), put["version"], due_at) and not has_event(("video_deleted",), None, due_at):
                         self.add_violation("K51 removed version without an event", put)
         for operation in operations:
             if operation.get("hidden_count") and not has_event(("public_files_changed", "video_deleted", "version_purged"), None, operation["start"] + TAKEDOWN_SECONDS - 0.1):
@@ -209,7 +233,8 @@ class Checker:
 
     def check_lifecycle(self, video_id, operations):
         pages = [page for page in self.by_id[""] if page.get("has_more") is False]
-        self.violations += LifecycleChecker(operations, [change for change in self.changes if change["id"] == video_id]).run_checks(pages)
+        rebuilt_at = min((fault["start"] for fault in self.faults if fault["kind"] == "catalog_loss"), default=math.inf)
+        self.violations += LifecycleChecker(operations, [change for change in self.changes if change["id"] == video_id], rebuilt_at).run_checks(pages)
 
     def check_object(self, key, operations):
         """An S3 key is a linearizable register until the deletion of its prefix's entry, after which the video stays deleted."""
@@ -292,6 +317,7 @@ def run_self_test(history):
         "K33 hidden file served": lambda altered: serve_refused(altered, "poster.jpg", 403),
         "C10 existing resource refused": lambda altered: [operation.update(status=404) for operation in altered["operations"] if operation["kind"] == "resource"],
         "K9 version lost": lambda altered: [operation.update(retained=[]) for operation in altered["operations"] if "retained" in operation],
+        "K9 purge of a version in the trash succeeds": lambda altered: [operation.update(status=200, detail="", purged_count=0) for operation in altered["operations"] if "in the trash" in operation.get("detail", "")],
         "K38 added track lost": lambda altered: alter_first(altered, lambda operation: len(operation.get("names", [])) > 4, names=[]),
         "K51 removed version without an event": lambda altered: altered["purge_events"].clear(),
         "answer contradicts the change log": lambda altered: alter_first(altered, lambda operation: operation.get("state") == "withdrawn", state="available"),

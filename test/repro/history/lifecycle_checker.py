@@ -28,7 +28,7 @@ class State(NamedTuple):
     trash: tuple = ()
 
 
-def apply_change(state: State, change: dict, request: dict) -> State | None:
+def apply_change(state: State, change: dict, request: dict, follows_rebuild: bool) -> State | None:
     """Return None if the change is impossible in state."""
     (current, trash), version, operation = state, change.get("version"), change["operation"]
     if operation == "upload":
@@ -39,7 +39,7 @@ def apply_change(state: State, change: dict, request: dict) -> State | None:
     if operation == "undelete":
         is_possible = not current and trash and trash[-1].versions[-1] == version
         return State(trash[-1]._replace(undelete_count=trash[-1].undelete_count + 1), trash[:-1]) if is_possible else None
-    if operation == "delete" and not current and not version:  # After a rebuild, a node that it did not read may have a version.
+    if operation == "delete" and not current and not version and follows_rebuild:  # A node that the rebuild did not read may have a version.
         return state
     if not current or current.versions[-1] != version:
         return None
@@ -67,8 +67,8 @@ def matches_answer(state: State, operation: dict) -> bool:
 
 
 class LifecycleChecker:
-    def __init__(self, operations: list[dict], changes: list[dict]) -> None:
-        self.operations, self.changes = sorted(operations, key=lambda operation: operation["start"]), changes
+    def __init__(self, operations: list[dict], changes: list[dict], rebuilt_at: float) -> None:
+        self.operations, self.changes, self.rebuilt_at = sorted(operations, key=lambda operation: operation["start"]), changes, rebuilt_at
         self.states, self.requests, self.indexes = [State()], [], collections.defaultdict(list)
 
     def replay_changes(self) -> Iterator[Violation]:
@@ -79,7 +79,7 @@ class LifecycleChecker:
                 yield "change without a write", change, ""
             elif self.indexes[request["number"]] and request["kind"] != "erase":
                 yield "write logged twice", request, ""
-            elif (state := apply_change(self.states[-1], change, request)) is None:
+            elif (state := apply_change(self.states[-1], change, request, request["start"] > self.rebuilt_at)) is None:
                 yield "impossible change", request, str(self.states[-1])
             else:
                 self.indexes[request["number"]].append(len(self.states))
