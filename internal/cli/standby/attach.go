@@ -131,7 +131,7 @@ func (m *Mirror) attach(ctx context.Context) (source, target *api.Site, err erro
 	case source.Role != api.RolePrimary:
 		return nil, nil, refusalError{fmt.Errorf("the source, cluster %s, is a standby: mirror its primary, or promote it", source.ClusterID)}
 	case source.PeerID == target.ClusterID && (target.Role == api.RoleStandby || source.Epoch > target.Epoch):
-		update.CurrentAt = source.Since
+		update.CurrentAt = getPromotionTime(source, target)
 	default:
 		if update.IsMerged = true; target.Revision > 0 { // The checkpoints of its earlier roles must not apply.
 			update.Epoch = max(source.Epoch, target.Epoch+1)
@@ -177,11 +177,16 @@ func (m *Mirror) checkTargetIsEmpty(ctx context.Context, target *api.Site) error
 
 // fenceSource returns an error that ends the mirror, unless the fence must be repeated.
 func (m *Mirror) fenceSource(ctx context.Context, source, target *api.Site) error {
-	_, err := m.Source.DemoteSite(ctx, api.StandbyUpdate{Revision: source.Revision, PrimaryID: target.ClusterID, Epoch: target.Epoch, CurrentAt: target.Since})
+	_, err := m.Source.DemoteSite(ctx, api.StandbyUpdate{Revision: source.Revision, PrimaryID: target.ClusterID, Epoch: target.Epoch, CurrentAt: getPromotionTime(target, source)})
 	if err != nil {
 		return m.explainConflict(ctx, m.Source, source.Revision, fmt.Errorf("the target has been promoted, but the source still accepts writes: %w", err))
 	}
 	return newPromotedError(source, target)
+}
+
+// getPromotionTime returns that of promoted by the clock of former, which measures its lease from then.
+func getPromotionTime(promoted, former *api.Site) time.Time {
+	return former.Time.Add(promoted.Since.Sub(promoted.Time))
 }
 
 func newPromotedError(source, target *api.Site) error {

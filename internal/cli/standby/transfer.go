@@ -34,8 +34,9 @@ const (
 	maxBufferedBytes, maxSnapshotAge = 1 << 20, time.Minute
 	// After maxAttemptCount failures, a run without Follows gives a video up.
 	maxAttemptCount = 5
-	maxRetryDelay   = time.Minute
-	maxReasonLength = 200
+	// The delay of a retry doubles up to shortRetryDelay, or to maxRetryDelay if the failed attempt has taken that long.
+	shortRetryDelay, maxRetryDelay = 5 * time.Second, time.Minute
+	maxReasonLength                = 200
 )
 
 type siteVideos interface {
@@ -246,6 +247,7 @@ func (s *session) runTransfer(ctx context.Context, id string, pending *transfer)
 	known := pending.appliedSnapshot
 	s.mutex.Unlock()
 	for latest := known; ctx.Err() == nil; latest = nil {
+		startedAt := time.Now()
 		err := s.attemptTransfer(ctx, id, pending.lane, latest)
 		s.mutex.Lock()
 		// A change that was applied meanwhile may need another version.
@@ -256,7 +258,7 @@ func (s *session) runTransfer(ctx context.Context, id string, pending *transfer)
 		} else if err != nil && ctx.Err() == nil && !errors.Is(err, errIncomplete) {
 			pending.failure = s.countFailure(id, &pending.failure, err.Error())
 		}
-		delay := min(maxRetryDelay, pollInterval<<min(pending.attemptCount, 10))
+		delay := min(maxRetryDelay, max(shortRetryDelay, time.Since(startedAt)), pollInterval<<min(pending.attemptCount, 10))
 		s.mutex.Unlock()
 		if isFinished {
 			return nil

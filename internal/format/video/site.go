@@ -36,8 +36,9 @@ type Site struct {
 	Lease time.Duration `cbor:"6,keyasint,omitempty"`
 	// NeedsMerge means that a standby was the primary, and may have writes that its successor lacks.
 	NeedsMerge bool `cbor:"7,keyasint,omitempty"`
-	// IsUnmerged means that a primary was promoted while it had NeedsMerge. The sites have then diverged at MirroredUntil, of its own clock.
-	IsUnmerged bool `cbor:"8,keyasint,omitempty"`
+	// IsUnmerged means that a primary was promoted while it had NeedsMerge. The peer may then lack its writes from DivergedAt, of its own clock.
+	IsUnmerged bool      `cbor:"8,keyasint,omitempty"`
+	DivergedAt time.Time `cbor:"10,keyasint,omitzero"`
 	// HasStandby gives a mirror's first source a stored state, which every other site has from its demotion.
 	HasStandby bool `cbor:"9,keyasint,omitempty"`
 }

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"fmt"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,5 +62,49 @@ func TestRequestedComparisonRenewsTheLease(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, "takedowns", site.Mirrors[0].Phase)
 		require.Greater(t, site.ServesUntil.Sub(startedAt), DefaultLease+2*time.Second)
+	})
+}
+
+func TestLeaseOfAFormerPrimaryDoesNotDependOnTheOtherClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 1)
+		s.setClockSkew(-3 * time.Hour)
+		_, err := mirror.Run(t.Context())
+		require.NoError(t, err)
+		partition := s.promoteStandby()
+		time.Sleep(10 * time.Minute)
+		_, err = mirror.Run(t.Context())
+		require.ErrorContains(t, err, "has been promoted")
+		former, err := s.primary.local.GetSite(t.Context(), true)
+		require.NoError(t, err)
+		require.WithinDuration(t, partition.promotedAt[s.primary].Add(DefaultLease), former.ServesUntil, time.Second)
+	})
+}
+
+// unreadableSite refuses the bytes of all videos before readableAt.
+type unreadableSite struct {
+	standby.Site
+	readableAt time.Time
+}
+
+func (u unreadableSite) OpenStoredVersion(ctx context.Context, gatewayNumber int, id, version string) (io.ReadCloser, error) {
+	if time.Now().Before(u.readableAt) {
+		return nil, errLinkFault
+	}
+	return u.Site.OpenStoredVersion(ctx, gatewayNumber, id, version)
+}
+
+func TestTransfersResumeSoonAfterALongFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 10)
+		defer s.stop()
+		mirror.Source, mirror.Follows = unreadableSite{mirror.Source, time.Now().Add(3 * time.Minute)}, true
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute+15*time.Second)
+		defer cancel()
+		_, err := mirror.Run(ctx)
+		require.NoError(t, err)
+		for id := range s.uploads {
+			require.Equal(t, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
+		}
 	})
 }

@@ -57,7 +57,7 @@ func (s *simulation) mirrorVideo(copiesBytes bool) {
 	state, err := s.standby.catalog.GetSite(s.Context())
 	require.NoError(s, err)
 	s.sendSnapshot(s.primary, s.standby, false, copiesBytes)
-	progress := &api.MirrorProgress{SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: time.Now()}
+	progress := &api.MirrorProgress{SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: s.primary.catalog.Now(), TakedownsAt: s.standby.catalog.Now()}
 	if copiesBytes {
 		progress.CaughtUpAt = progress.SourceTime
 	}
@@ -144,6 +144,43 @@ func testHistory(t *testing.T, seed uint64, getHistory func(*simulation) string)
 func TestSeededHistoriesOfOneVideo(t *testing.T) {
 	for seed := range uint64(*historyCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { testHistory(t, seed, (*simulation).generateHistory) })
+	}
+}
+
+var clockSkews = []time.Duration{40 * time.Second, -40 * time.Second, 3 * time.Hour, -3 * time.Hour, 3 * time.Second, -3 * time.Second}
+
+// setClockSkew puts the clock of the first primary ahead of the other.
+func (s *simulation) setClockSkew(skew time.Duration) {
+	s.logStep("the clock of %s is ahead by %s", s.primary.clusterID, skew)
+	s.primary.catalog.SetClock(func() time.Time { return time.Now().Add(skew) })
+	s.hasClockSkew = true
+}
+
+func TestSeededHistoriesWithClockSkew(t *testing.T) {
+	for seed := range uint64(*historyCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testHistory(t, seed, func(s *simulation) string {
+				s.setClockSkew(clockSkews[seed%uint64(len(clockSkews))])
+				return s.generateHistory()
+			})
+		})
+	}
+}
+
+func TestFailbackKeepsTakedownsWithClockSkew(t *testing.T) {
+	for name, history := range map[string]string{
+		"withdrawal before a second promotion": "upload, wait, mirror, promote, promoted withdraw, promote-former, promoted upload, failback",
+		"delete of an unmirrored video":        "upload, delete, mirror, upload, promote, promoted delete, failback",
+		"delete beside an undelete":            "upload, mirror, promote, promoted delete, promoted undelete, former delete, failback",
+	} {
+		for _, skew := range clockSkews {
+			t.Run(fmt.Sprint(name, " ", skew), func(t *testing.T) {
+				testHistory(t, 0, func(s *simulation) string {
+					s.setClockSkew(skew)
+					return history
+				})
+			})
+		}
 	}
 }
 

@@ -51,6 +51,7 @@ type simulation struct {
 	stopMirrors      context.CancelFunc
 	// maxPendingCount is 1 in the schedules that need the backlog.
 	maxPendingCount int
+	hasClockSkew    bool
 
 	uploads   map[string][]*video.Record
 	timelines map[string][]*period
@@ -167,7 +168,7 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 	switch kind {
 	case "upload":
 		record := catalogtest.NewRecord(id, 1)
-		record.FragmentBytes = []int64{1000, 38 << 20}[s.random.drawIndex(2)]
+		record.CreatedAt, record.FragmentBytes = store.Now().UTC(), []int64{1000, 38 << 20}[s.random.drawIndex(2)]
 		if err = store.BeginUpload(ctx, record.Reference(), record.Homes[:]); err == nil {
 			_, err = store.CommitUploadWithOptions(ctx, record, catalog.CommitOptions{RetainReplacedFor: retention, PublicPatterns: filePaths[:s.random.drawIndex(3)]})
 		}

@@ -18,8 +18,11 @@ import (
 type partition struct {
 	*simulation
 	former, promoted *modelSite
-	promotedAt       time.Time
-	writes           map[*modelSite]map[string][]string
+	// promotedAt has the time of the promotion by each site's clock.
+	promotedAt map[*modelSite]time.Time
+	// uploadCounts has the number of uploads of each ID before the promotion.
+	uploadCounts map[string]int
+	writes       map[*modelSite]map[string][]string
 	// recordStates sets the other fields.
 	descriptions map[*modelSite]map[string]string
 	currents     map[*modelSite]map[string]*video.Placement
@@ -31,12 +34,17 @@ type partition struct {
 var fileFlags = regexp.MustCompile(" (true|false)")
 
 func (s *simulation) promoteStandby() *partition {
+	promotedAt := map[*modelSite]time.Time{s.primary: s.primary.catalog.Now(), s.standby: s.standby.catalog.Now()}
 	site, err := s.standby.local.GetSite(s.Context(), false)
 	require.NoError(s, err)
 	_, err = s.standby.local.PromoteSite(s.Context(), site.Revision)
 	require.NoError(s, err)
 	s.logStep("%s is promoted", s.standby.clusterID)
-	return &partition{simulation: s, former: s.primary, promoted: s.standby, promotedAt: site.Time, writes: map[*modelSite]map[string][]string{s.primary: {}, s.standby: {}}}
+	uploadCounts := map[string]int{}
+	for id, uploads := range s.uploads {
+		uploadCounts[id] = len(uploads)
+	}
+	return &partition{simulation: s, uploadCounts: uploadCounts, former: s.primary, promoted: s.standby, promotedAt: promotedAt, writes: map[*modelSite]map[string][]string{s.primary: {}, s.standby: {}}}
 }
 
 // write omits a release or a publish that has changed nothing on the former primary.
@@ -113,7 +121,8 @@ func (p *partition) checkVersionsAreStored(id string) {
 func (p *partition) checkWrites(id string) {
 	former, promoted, merged := p.descriptions[p.former][id], p.descriptions[p.promoted][id], p.describeVideo(p.promoted, id)
 	formerWrites, promotedWrites := p.writes[p.former][id], p.writes[p.promoted][id]
-	if len(promotedWrites) == 0 && !p.isPurged(p.currents[p.former][id]) {
+	// With different clocks, a mirrored write may pass for the promoted site's own, which must be reported.
+	if len(promotedWrites) == 0 && !p.isPurged(p.currents[p.former][id]) && (!p.hasClockSkew || !p.hasConflict(id)) {
 		if p.hasOwnHides[id] {
 			formerFlags, mergedFlags := fileFlags.FindAllString(former, -1), fileFlags.FindAllString(merged, -1)
 			for index := range min(len(formerFlags), len(mergedFlags)) {
@@ -127,10 +136,15 @@ func (p *partition) checkWrites(id string) {
 	}
 	isChanged := slices.ContainsFunc(formerWrites, func(kind string) bool { return kind == "upload" || kind == "delete" })
 	if isChanged && strings.Fields(former)[0] != strings.Fields(merged)[0] && (former != "absent" || !slices.Contains(promotedWrites, "upload")) {
-		page, err := p.promoted.catalog.ListChanges(p.Context(), "", changelog.Filter{ID: id, Since: p.promotedAt, Operations: []videostate.Operation{videostate.OperationConflict}}, 1)
-		require.NoError(p, err)
-		require.NotEmpty(p, page.Changes, "the merge has dropped a write of video %s without a report", id)
+		require.True(p, p.hasConflict(id), "the merge has dropped a write of video %s without a report", id)
 	}
+}
+
+func (p *partition) hasConflict(id string) bool {
+	filter := changelog.Filter{ID: id, Since: p.promotedAt[p.promoted], Operations: []videostate.Operation{videostate.OperationConflict}}
+	page, err := p.promoted.catalog.ListChanges(p.Context(), "", filter, 1)
+	require.NoError(p, err)
+	return len(page.Changes) > 0
 }
 
 // isInForce reports whether writes has takedown, and none of reversals after it.
@@ -165,7 +179,7 @@ func (p *partition) checkTakedowns(id string) {
 	require.False(p, isInForce(promotedWrites, "withdraw", "release", "delete", "repeated delete") || isDeleted && !slices.Contains(formerWrites, "upload"),
 		"the merge has undone the new primary's takedown of video %s", id)
 	// The version that was mirrored last must not outlast its delete, whatever the former primary has uploaded since.
-	if slices.Contains(formerWrites, "delete") && !slices.Contains(formerWrites, "undelete") && !slices.Contains(promotedWrites, "undelete") {
-		require.True(p, merged.CreatedAt.After(p.promotedAt), "the merge has undone the former primary's delete of video %s", id)
+	if slices.Contains(formerWrites, "delete") && !slices.Contains(formerWrites, "undelete") {
+		require.GreaterOrEqual(p, p.findUpload(&merged.Record), p.uploadCounts[id], "the merge has undone the former primary's delete of video %s", id)
 	}
 }

@@ -71,6 +71,9 @@ func listIncoming(list []api.MirrorProgress, clusterID string, state *catalog.Si
 func getSourceTime(progress *api.MirrorProgress) time.Time   { return progress.SourceTime }
 func getCaughtUpTime(progress *api.MirrorProgress) time.Time { return progress.CaughtUpAt }
 
+// getTakedownTime returns a time of the target's clock, unlike the other two.
+func getTakedownTime(progress *api.MirrorProgress) time.Time { return progress.TakedownsAt }
+
 // selectActiveMirrors returns, by target, the mirror of the present role that has advanced last. Those of other shard counts have stopped.
 func selectActiveMirrors(list []api.MirrorProgress, clusterID string, state *catalog.SiteState) map[string]mirror {
 	mirrors, active := listIncoming(list, clusterID, state), map[string]mirror{}
@@ -89,7 +92,7 @@ func selectActiveMirrors(list []api.MirrorProgress, clusterID string, state *cat
 
 // getLeaseEnd returns the time from which a standby may have missed a takedown for too long.
 func getLeaseEnd(list []api.MirrorProgress, clusterID string, state *catalog.SiteState) time.Time {
-	currentAt := findLatestTime(listIncoming(list, clusterID, state), func(progress *api.MirrorProgress) time.Time { return progress.TakedownsAt })
+	currentAt := findLatestTime(listIncoming(list, clusterID, state), getTakedownTime)
 	return slices.MaxFunc([]time.Time{currentAt, state.Since}, time.Time.Compare).Add(state.Lease)
 }
 

@@ -109,7 +109,8 @@ func (s *Server) Promote(writer http.ResponseWriter, request *http.Request) erro
 			outgoing := groupMirrors(list, func(progress *api.MirrorProgress) bool {
 				return s.isOutgoing(*progress) && progress.TargetID == state.PeerID
 			})
-			state.Site = state.Promote(s.catalog.Now(), findLatestTime(outgoing, getCaughtUpTime))
+			state.Site = state.Promote(s.catalog.Now(), findLatestTime(outgoing, getTakedownTime))
+			state.DivergedAt = findLatestTime(outgoing, getCaughtUpTime).UTC()
 		} else if state.IsStandby {
 			state.Site = state.Promote(s.catalog.Now(), findLatestTime(listIncoming(list, s.clusterID, state), getSourceTime))
 		}

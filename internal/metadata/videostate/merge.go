@@ -28,6 +28,7 @@ func (s *Snapshot) getOrder() uint64 {
 type merger struct {
 	local, former *Snapshot
 	// A local order from promotionOrder is that of a client's write. A former one below mirroredOrder has been mirrored.
+	// Each is from the clock of its own site. If the former primary's is ahead, a mirrored order may pass for a client's, which is a conflict.
 	promotionOrder, mirroredOrder uint64
 	merged                        Snapshot
 	conflicts                     []string
@@ -36,18 +37,23 @@ type merger struct {
 // Merge returns what a promoted site is to have, given the state of the former primary. Writes of one side alone are kept.
 // If both have written, the local content stays current, the other is retained, and the takedowns of both apply; conflicts then describes that.
 func Merge(local, former *Snapshot, site video.Site) (merged *Snapshot, conflicts []string) {
-	m := &merger{local: local, former: former, promotionOrder: schema.EncodeTime(site.Since), merged: *local}
-	if !site.MirroredUntil.IsZero() {
-		m.mirroredOrder = schema.EncodeTime(site.MirroredUntil.Add(-maxCommitDelay))
-	}
+	m := &merger{local: local, former: former, promotionOrder: schema.EncodeTime(site.Since), mirroredOrder: getLowestOrder(site.MirroredUntil), merged: *local}
 	if site.IsUnmerged {
-		m.promotionOrder = max(1, m.mirroredOrder)
+		m.promotionOrder = max(1, getLowestOrder(site.DivergedAt))
 	}
 	m.mergeVersions()
 	m.mergeRestrictions()
 	m.mergePatterns()
 	m.mergeDenyLists()
 	return &m.merged, m.conflicts
+}
+
+// getLowestOrder returns that of a write that may have followed checkpointTime, which is zero without a checkpoint.
+func getLowestOrder(checkpointTime time.Time) uint64 {
+	if checkpointTime.IsZero() {
+		return 0
+	}
+	return schema.EncodeTime(checkpointTime.Add(-maxCommitDelay))
 }
 
 func (m *merger) addConflict(format string, arguments ...any) {
@@ -69,9 +75,8 @@ func (m *merger) mergeVersions() {
 	case ours == nil && theirs != nil && m.local.Deleter.Address == conflictAddress:
 		m.adoptRestricted(*theirs, m.local.DeletedAvailability) // An earlier step has applied the delete that preceded it.
 		m.addConflict("the former primary has deleted the video, and its next one is current, with the restrictions of both")
-	case ours == nil && isUnknown && schema.EncodeTime(theirs.FirstCreatedAt) > m.local.DeletionOrder:
-		m.adoptState(theirs)
 	case ours == nil && isUnknown:
+		m.merged.CoveredOrder = schema.EncodeTime(theirs.FirstCreatedAt)
 		m.addConflict("the former primary has version %s of a video that was deleted here; its trash keeps it", theirs.GetPublicVersion())
 	case ours == nil && theirs != nil:
 		m.addConflict("the former primary may have changed a video that was deleted here; it stays in the trash")
@@ -83,9 +88,7 @@ func (m *merger) mergeVersions() {
 		m.adoptState(nil)
 		m.addConflict("the former primary has deleted a video that was changed here; it is in the trash")
 	case theirs == nil:
-		if m.former.DeletionOrder >= min(m.local.DeletionOrder+1, m.promotionOrder) && m.former.DeletionOrder > schema.EncodeTime(ours.FirstCreatedAt) {
-			m.addConflict("the former primary has deleted a video that was replaced or undeleted here; it stays")
-		}
+		m.addConflict("the former primary may have deleted a video that was replaced or undeleted here; it stays")
 	default:
 		m.mergeLiveVersions(ours, theirs, isUnknown)
 	}
@@ -109,8 +112,10 @@ func (m *merger) hasTakenDown(ours *video.Record) bool {
 	isShared := createdOrder < m.promotionOrder || m.former.FindVersion(ours.Version) != nil || m.former.HasRemoved(ours.Version)
 	// An expiry is recorded like a purge, and must not destroy the target of a rollback. mergeRestrictions withdraws that.
 	mayBeRolledBack := !isDeleted && len(m.local.Versions)+len(m.local.Removed) > 1
+	// The order of a local client's delete is from another clock, so it cannot show that this site has had the former one.
+	isUnmirrored := m.former.DeletionOrder > m.local.DeletionOrder || m.local.DeletionOrder >= m.promotionOrder && m.former.DeletionOrder >= m.mirroredOrder
 	return m.former.Current != nil && m.former.HasRemoved(ours.Version) && !mayBeRolledBack ||
-		isDeleted && isShared && m.former.DeletionOrder > max(m.local.DeletionOrder, createdOrder)
+		isDeleted && isShared && isUnmirrored && m.former.DeletionOrder > createdOrder
 }
 
 func (m *merger) mergeLiveVersions(ours, theirs *video.Record, isUnknown bool) {

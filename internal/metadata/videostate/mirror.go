@@ -28,6 +28,8 @@ type Snapshot struct {
 	DenyList video.DenyList    `cbor:"7,keyasint,omitzero"`
 	// Conflicting is set by Merge: a version that the receiver is to retain without making it current.
 	Conflicting *video.Record `cbor:"-"`
+	// CoveredOrder is set by Merge: the receiver's delete must have at least this order, so that it covers the other site's video.
+	CoveredOrder uint64 `cbor:"-"`
 }
 
 // SnapshotVersion has the patterns of a version's public files.
@@ -93,6 +95,8 @@ func (a Mirror) apply(t *transition) error {
 		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemoved(deleted.Version) && len(a.Source.Versions) > 0
 		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
 		return Delete{TrashRetention: a.RetainFor, Order: max(schema.EncodeTime(t.Now.Add(-maxDeleteAge)), a.Source.DeletionOrder)}.apply(t)
+	case source == nil && t.Current == nil && a.Source.CoveredOrder > t.GetLastOrder():
+		return Delete{TrashRetention: a.RetainFor, Order: a.Source.CoveredOrder, MayLackVersions: true}.apply(t)
 	case source == nil:
 		a.restrictTrash(t)
 	case a.isCopyOf(t, source):
