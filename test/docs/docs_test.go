@@ -46,7 +46,7 @@ func listFiles(t *testing.T, directory, pattern string) (names []string) {
 		switch {
 		case err != nil:
 			return err
-		case entry.Name() == ".git" || entry.Name() == "node_modules":
+		case entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "node_modules"):
 			return fs.SkipDir
 		case !entry.IsDir() && matcher.MatchString(name):
 			names = append(names, name)
