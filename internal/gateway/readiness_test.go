@@ -19,7 +19,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/membership"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/readiness"
-	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -35,12 +34,11 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		reader:         fetch.NewReader(fetch.Config{Credentials: credentials, Lazy: true}),
 		playback:       &playback.Server{},
 		forwarder:      forwarding.New(forwarding.Config{Client: &http.Client{Transport: &http.Transport{}}}),
-		markers:        &markers.Writer{},
+		markers:        markers.NewWriter(nil, nil),
 		registry:       membership.NewTable(),
 		nodesConnected: make(chan struct{}),
 	}
 	defer g.reader.Close()
-	g.nodeWatcher = &registry.NodeWatcher{}
 	g.outage.readiness = &readiness.Monitor{Config: readiness.Config{ListNodes: func() []cluster.Node { return nil }, HasMetadata: func(time.Duration) bool { return true }, GetCPUTime: getCPUTime}}
 	g.setNodes([]cluster.Node{{ID: 1, Role: cluster.RoleStorage, Address: transporttest.StartServer(t, credentials, idleStorage{})}})
 	require.False(t, g.node.Ready.Load())

@@ -20,7 +20,7 @@ func (g *gateway) setNodes(nodes []cluster.Node) {
 	g.reader.SetNodes(nodes)
 	g.markers.SetNodes(nodes)
 	g.forwarder.SetNodes(nodes)
-	g.outage.prover.SetNodes(nodes, g.catalog.GetKnownRetiredNodes())
+	g.outage.prover.SetNodes(nodes, g.markers.GetRetiredNodes())
 	g.registry.Set(nodes)
 }
 
