@@ -20,7 +20,7 @@ import (
 const namespaceVariable = "PEERS_SERVER_CPUS"
 
 type options struct {
-	Suites       []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,gateway,operations,uploads,replicas,ladder" help:"What to measure: ${enum} (default: the first four)."`
+	Suites       []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,gateway,operations,uploads,replicas,ladder,imports" help:"What to measure: ${enum} (default: the first four)."`
 	Executable   string        `type:"existingfile" help:"The vodstore binary (default: build ./cmd/vodstore)."`
 	ServerCores  int           `default:"12" help:"Cores that all server processes share."`
 	ClientCores  int           `default:"8" help:"Other cores, for the load generator."`
@@ -42,6 +42,7 @@ var suites = map[string]func(*harness, context.Context) error{
 	"operations": (*harness).measureOperations,
 	"replicas":   (*harness).measureReplicas,
 	"uploads":    (*harness).compareUploads,
+	"imports":    (*harness).measureImports,
 }
 
 func main() {

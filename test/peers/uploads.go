@@ -97,7 +97,7 @@ func warmUp(ctx context.Context, locate locator, header ...string) error {
 func (h *harness) measureFormat(ctx context.Context, format string) error {
 	getFile := generateFile
 	if format != "synthetic" {
-		film, err := h.encodeFilm(format)
+		film, err := h.encodeFilm(format, fileSegments*largeBytes)
 		if err != nil {
 			return err
 		}
@@ -125,11 +125,11 @@ func (h *harness) measureFormat(ctx context.Context, format string) error {
 	return errors.Join(err, os.RemoveAll(running.Directory))
 }
 
-// encodeFilm returns 250 MB of H.264 and AAC at 5 Mbit/s. The index of an MP4 file is at its end,
+// encodeFilm returns about size bytes of H.264 and AAC at 5 Mbit/s. The index of an MP4 file is at its end,
 // unless the extension says faststart.
-func (h *harness) encodeFilm(extension string) ([]byte, error) {
+func (h *harness) encodeFilm(extension string, size int) ([]byte, error) {
 	clip, film := filepath.Join(h.directory, "clip.mp4"), filepath.Join(h.directory, "film."+extension)
-	join := []string{"-stream_loop", "-1", "-i", clip, "-c", "copy", "-fs", fmt.Sprint(fileSegments * largeBytes)}
+	join := []string{"-stream_loop", "-1", "-i", clip, "-c", "copy", "-fs", fmt.Sprint(size)}
 	if strings.HasPrefix(extension, "faststart") {
 		join = append(join, "-movflags", "faststart")
 	}
