@@ -87,6 +87,9 @@ func testImportDuringPauseOfEncoder(bucket *importFixture) {
 	bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed", "--complete=silent")
 	bucket.applyPlan(0, "1 uploaded", strings.ReplaceAll(bucket.derivePlan(), `"action":"review"`, `"action":"import"`))
 	require.Equal(bucket.t, []string{"episode", "podcast", "silent"}, bucket.listIDs())
+	bucket.runImport(0, "3 already stored")
+	bucket.workDirectory = bucket.t.TempDir()
+	bucket.runImport(0, "3 already stored")
 }
 
 // Every title is in the shards of two workers, as when their number changes while the earlier ones still run.

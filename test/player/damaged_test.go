@@ -23,8 +23,9 @@ func TestDamagedAndJoinedMediaPlay(t *testing.T) {
 	t.Parallel()
 	e := startEnvironment(t)
 	for name, test := range map[string]func(*testing.T){
-		"LostVideoPacket": func(t *testing.T) { e.testLostPacket(t, videoPID) }, "LostAudioPacket": func(t *testing.T) { e.testLostPacket(t, audioPID) },
-		"AudioJump": e.testJoinWithOnlyAnAudioJump, "PictureGap": e.testJoinWithAPictureGap, "Gap": e.testGapWithoutAFile, "LastPicture": e.testStartInTheLastPicture,
+		"LostVideoPacket": func(t *testing.T) { e.testLostPacket(t, videoPID, false) }, "LostAudioPacket": func(t *testing.T) { e.testLostPacket(t, audioPID, false) },
+		"FlaggedVideoPacket": func(t *testing.T) { e.testLostPacket(t, videoPID, true) },
+		"AudioJump":          e.testJoinWithOnlyAnAudioJump, "PictureGap": e.testJoinWithAPictureGap, "Gap": e.testGapWithoutAFile, "LastPicture": e.testStartInTheLastPicture,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -36,21 +37,27 @@ func (e *environment) uploadUnchecked(t *testing.T, f *fixture, path string) *up
 	return e.describeVideo(record, record.PlaybackPath)
 }
 
-func (e *environment) testLostPacket(t *testing.T, pid int) {
-	f := &fixture{name: fmt.Sprintf("lost-%d.ts", pid), commands: []string{standard}, warnings: []string{"damaged frames are omitted"}, edit: func(file []byte) []byte {
+func (e *environment) testLostPacket(t *testing.T, pid int, hasErrorFlag bool) {
+	isRepaired, warning := pid == audioPID || hasErrorFlag, "browsers may stop" // Only audio declares its length.
+	if isRepaired {
+		warning = "damaged frames are omitted"
+	}
+	f := &fixture{name: fmt.Sprintf("lost-%d-%t.ts", pid, hasErrorFlag), commands: []string{standard}, warnings: []string{warning}, edit: func(file []byte) []byte {
 		offset := len(file) / 188 / 3 * 188
 		// The packet neither starts nor ends its PES packet.
 		for int(file[offset+1])<<8|int(file[offset+2]) != pid || file[offset+3]&0x20 != 0 {
 			offset += 188
 		}
-		if pid == videoPID { // A PES packet without a length needs more evidence than the counter.
+		if hasErrorFlag {
 			file[offset+1] |= 0x80
 			return file
 		}
 		return slices.Delete(file, offset, offset+188)
 	}}
 	video := e.uploadUnchecked(t, f, f.create(t))
-	runFFmpeg(t, "", "-xerror -err_detect explode -i", video.playlistURL, "-f", "null", "-")
+	if isRepaired {
+		runFFmpeg(t, "", "-xerror -err_detect explode -i", video.playlistURL, "-f", "null", "-")
+	}
 	p := e.openPage(t)
 	for _, selected := range players {
 		p.playContinuously(selected, video, 0)
