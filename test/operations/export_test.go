@@ -196,3 +196,20 @@ func TestTakedownsReachTheRecordsOfDeletedAndUncopiedVideos(t *testing.T) {
 	f.run(f.target, 0, "2 copied", "import", "s3://archive/site", "--reimport")
 	require.Equal(t, "deleted: withdrawn\nreplaced: withdrawn\n", f.target.requireSuccess(t, "availability", "deleted")+f.target.requireSuccess(t, "availability", "replaced"))
 }
+
+func TestExportKeepsOtherObjectsAndReportsMissingShards(t *testing.T) {
+	t.Parallel()
+	f := startExportFixture(t)
+	f.upload("film", generateClip(1), client.UploadOptions{})
+	require.Equal(t, http.StatusOK, sendRequest(t, http.MethodPut, f.endpoint+"/archive/site/state/texas.mp4", nil, []byte("x")).status)
+	f.run(f.source, 1, `has objects such as "state/texas.mp4"`, "mirror", "--to=s3://archive/site")
+	f.mirror("0 failed", "--take-over", "--shard-count=2")
+	require.Contains(t, f.listKeys("state/"), "site/state/texas.mp4")
+
+	f.run(f.source, 1, "shard 1-of-2 has no checkpoint", "mirror", "status", "--to=s3://archive/site")
+	f.run(f.source, 1, "may lack videos", "mirror", "verify", "--to=s3://archive/site")
+	f.run(f.target, 1, "may lack videos", "import", "s3://archive/site")
+	f.mirror("0 failed", "--shard-count=2", "--shard-index=1")
+	f.run(f.source, 0, "1-of-2", "mirror", "status", "--to=s3://archive/site", "--max-lag=1h")
+	f.run(f.target, 0, "0 failed", "import", "s3://archive/site")
+}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
-	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/client"
@@ -80,7 +78,7 @@ type runCommand struct {
 	Follow             bool          `help:"Keep copying each change."`
 	Retention          time.Duration `default:"168h" help:"How long the files of a deleted or replaced video stay in the bucket."`
 	Compare            bool          `help:"Compare all videos again, instead of continuing from the last run."`
-	TakeOver           bool          `help:"Continue the export of another cluster, which this one replaces, or make a cluster that has videos a standby."`
+	TakeOver           bool          `help:"Continue the export of another cluster, which this one replaces, export to a directory that has objects, or make a cluster that has videos a standby."`
 	Lease              time.Duration `placeholder:"DURATION" help:"How long the standby serves viewers while it gets no news of takedowns. Default: unchanged, at first 1h."`
 	command.Connection `embed:""`
 }
@@ -123,29 +121,28 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	shards, err := target.readLatestShards(ctx)
+	if err != nil {
+		return err
+	}
 	var failures error
 	byShard := map[string]*progress{}
 	var rows [][]any
-	for file, err := range target.ListFiles(ctx, stateDirectory, true) {
-		var stored *progress
-		if err == nil {
-			stored, err = readJSON[progress](ctx, target, file.Name)
-		}
-		if err != nil {
-			return err
-		} else if stored == nil {
+	for index, stored := range shards {
+		name := fmt.Sprintf(shardNameFormat, index, len(shards))
+		if stored == nil {
+			failures = errors.Join(failures, fmt.Errorf("shard %s has no checkpoint: run vodstore mirror with --shard-index %d", name, index))
 			continue
 		}
-		name, lag := strings.TrimSuffix(path.Base(file.Name), ".json"), time.Since(stored.CaughtUpAt)
 		byShard[name], rows = stored, append(rows, []any{name, stored.describe()})
-		if c.MaxLag > 0 && lag > c.MaxLag {
+		if c.MaxLag > 0 && time.Since(stored.CaughtUpAt) > c.MaxLag {
 			failures = errors.Join(failures, fmt.Errorf("shard %s has not caught up within %s", name, c.MaxLag))
 		}
 		for id, reason := range stored.Failures {
 			failures = errors.Join(failures, fmt.Errorf("%s: %s", id, reason))
 		}
 	}
-	if len(byShard) == 0 {
+	if len(shards) == 0 {
 		return errors.New("the export has no checkpoint yet")
 	}
 	return errors.Join(failures, (&command.Connection{JSON: c.JSON}).PrintResult(byShard, func(output command.Table) {
@@ -154,15 +151,6 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			output.AddRow(row...)
 		}
 	}))
-}
-
-func (p *progress) describe() string {
-	if p.IsComparing {
-		return fmt.Sprintf("comparing the videos after %q, %d failed", p.ComparedID, len(p.Failures))
-	} else if p.CaughtUpAt.IsZero() {
-		return fmt.Sprintf("copying the changes since its comparison, %d failed", len(p.Failures))
-	}
-	return fmt.Sprintf("has all changes until %s, %d failed", command.FormatTime(p.CaughtUpAt), len(p.Failures))
 }
 
 type verifyCommand struct {
@@ -199,5 +187,5 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return results.finish(results.counts[outcomeFailed])
+	return errors.Join(results.finish(results.counts[outcomeFailed]), target.checkComplete(ctx))
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -28,19 +30,6 @@ const (
 	maxFailureCount        = 1000
 )
 
-// progress is the checkpoint of one shard. It follows the work that it covers, which can be repeated.
-type progress struct {
-	// Cursor is the position in the change log.
-	Cursor string `json:"cursor"`
-	// IsComparing means that the videos after ComparedID, and then all records, have yet to be compared.
-	IsComparing bool   `json:"comparing,omitempty"`
-	ComparedID  string `json:"compared_id,omitempty"`
-	// Failures has the last error of each video that is not up to date.
-	Failures map[string]string `json:"failures,omitempty"`
-	// CaughtUpAt is a time before which every change, except those of Failures, was exported.
-	CaughtUpAt time.Time `json:"caught_up_at,omitzero"`
-}
-
 // exporter is one run of `vodstore mirror`.
 type exporter struct {
 	*runCommand
@@ -57,7 +46,7 @@ func (e *exporter) isInShard(id string) bool {
 }
 
 func (e *exporter) getProgressName() string {
-	return fmt.Sprintf("%s%d-of-%d.json", stateDirectory, e.ShardIndex, e.ShardCount)
+	return fmt.Sprintf(progressNameFormat, e.ShardIndex, e.ShardCount)
 }
 
 // open refuses the export of another cluster, whose videos of the same IDs it would replace.
@@ -72,19 +61,42 @@ func (e *exporter) open(ctx context.Context) error {
 	} else if stored != nil && stored.ClusterID != clusterID && !e.TakeOver {
 		return fmt.Errorf("%s is the export of cluster %q, not of %q: choose another directory, or pass --take-over if this cluster replaces that one", e.archive.FormatURL(""), stored.ClusterID, clusterID)
 	} else if stored == nil || stored.ClusterID != clusterID {
-		if err := e.archive.RemoveDirectory(ctx, stateDirectory); err != nil {
-			return err
-		} else if err := e.archive.writeJSON(ctx, discovery.ExportMarkerName, marker{formatVersion, clusterID}); err != nil {
+		if err := e.claimDirectory(ctx, clusterID); err != nil {
 			return err
 		}
 	}
 	if e.progress, err = readJSON[progress](ctx, e.archive, e.getProgressName()); err != nil && !errors.Is(err, errInvalidObject) {
 		return err
-	} else if e.progress == nil || e.Compare {
+	} else if e.progress == nil {
 		e.progress = &progress{}
-		return e.startComparison(ctx)
+	} else if !e.Compare {
+		return nil
 	}
-	return nil
+	return e.startComparison(ctx)
+}
+
+// claimDirectory refuses a directory with other objects: the export could overwrite them, and its marker hides them from an import.
+func (e *exporter) claimDirectory(ctx context.Context, clusterID string) error {
+	for file, err := range e.archive.ListFiles(ctx, "", true) {
+		if err != nil {
+			return err
+		} else if file.Name == "" || strings.HasSuffix(file.Name, "/") && file.Size == 0 {
+			continue
+		} else if e.TakeOver {
+			break
+		} else if stored, err := e.archive.readMarker(ctx); err != nil || stored != nil && stored.ClusterID == clusterID { // Another shard has just started.
+			return err
+		}
+		return fmt.Errorf("%s is no export, but has objects such as %q: choose an empty directory, or pass --take-over", e.archive.FormatURL(""), file.Name)
+	}
+	files, err := e.archive.listProgressFiles(ctx)
+	for _, file := range files {
+		err = cmp.Or(err, e.archive.RemoveObject(ctx, file.Name))
+	}
+	if err != nil {
+		return err
+	}
+	return e.archive.writeJSON(ctx, discovery.ExportMarkerName, marker{formatVersion, clusterID})
 }
 
 // startComparison takes the cursor first, so each change is in the listing or in the log.

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -65,7 +66,7 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return results.finish(results.counts[outcomeFailed])
+	return errors.Join(results.finish(results.counts[outcomeFailed]), source.checkComplete(ctx))
 }
 
 // restoreVideo changes no setting of a video that has the content already, unless its restore was interrupted.
