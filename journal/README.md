@@ -148,6 +148,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [tls-records](tls-records.md): The roofline of crypto/tls, and a faster record layer that was removed.
 - [readiness](readiness.md): When a gateway is unready.
 - [gateway-isolation](gateway-isolation.md): Whether one gateway can harm the others' viewers.
+- [unequal-gateways](unequal-gateways.md): Moving streams from slow gateways to those with spare CPU time.
 
 ## Testing and measuring
 
