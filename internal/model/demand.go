@@ -82,6 +82,9 @@ type StreamCounts struct {
 	NetDepartures int
 	// Exits counts those of the departures whose players have closed their connections, and so have not paused.
 	Exits int `cbor:",omitempty"`
+	// SettledActive omits the streams near their starts or their videos' ends, whose exits change with the
+	// arrivals. SettledDepartures counts those that stopped, and subtracts nothing.
+	SettledActive, SettledDepartures int `cbor:",omitempty"`
 	// These are Active and NetDepartures with each stream weighted by its video's miss ratio.
 	UncachedActive, UncachedDepartures float64
 }

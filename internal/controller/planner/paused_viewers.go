@@ -28,6 +28,7 @@ type pausedViewers struct {
 	// recentRate and usualRate are moving averages of the departures per second that may be pauses.
 	recentRate, usualRate float64
 	departures            departures
+	gradual               gradualPauses
 	// usualCount is that of the active streams.
 	usualCount float64
 	// duplicateCount is that of the streams that have appeared without a start or a pause. While a gateway is slow
@@ -52,15 +53,17 @@ type viewerGroup struct {
 
 // update takes the latest report of each gateway, and those that are new. viewerLoad is the load of the mean viewer.
 func (v *pausedViewers) update(latest []receivedReport, received []model.Demand, now time.Time, elapsed, viewerLoad float64) {
-	var rate, activeCount, uncachedRate, uncachedCount float64
+	var rate, settledRate, settledCount, activeCount, uncachedRate, uncachedCount float64
 	for i := range latest {
 		activeCount += float64(latest[i].Streams.Active)
+		settledCount += float64(latest[i].Streams.SettledActive)
 		uncachedCount += latest[i].Streams.UncachedActive
 	}
 	for i := range received {
 		// The viewers of a gateway that was silent have gone to others.
 		if received[i].Interval <= reportTimeout {
 			rate += float64(received[i].Streams.NetDepartures-received[i].Streams.Exits) / elapsed
+			settledRate += float64(received[i].Streams.SettledDepartures) / elapsed
 			uncachedRate += received[i].Streams.UncachedDepartures / elapsed
 		}
 	}
@@ -86,9 +89,7 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		if !wasInBurst {
 			count += (burstRate - expectedRate) * rateTimeConstantSeconds // These have raised the average to burstRate.
 		}
-		endedCount := min(count, v.duplicateCount)
-		v.duplicateCount -= endedCount
-		v.paused = append(v.paused, viewerGroup{count - endedCount, v.viewerLoad, now.Add(maxViewerPause)})
+		v.pauseViewers(count, now)
 	} else if v.recentRate < 0 {
 		// Streams that a new planner finds, or that replace those of a lost gateway, are no duplicates.
 		count := v.resumeViewers((expectedRate-v.recentRate)*elapsed, now)
@@ -97,6 +98,9 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		if v.activeSeconds > 2*departureTimeConstantSeconds && activeCount > v.usualCount {
 			v.duplicateCount += count
 		}
+	}
+	if !v.isInBurst {
+		v.pauseViewers(v.gradual.update(min(rate, settledRate, burstRate), settledRate, settledCount, elapsed), now)
 	}
 	v.duplicateCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.duplicateCount
 	v.expiredCount -= computeGain(elapsed, duplicateTimeConstantSeconds) * v.expiredCount
@@ -112,6 +116,14 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		}
 	}
 	v.paused, v.resumed = slices.DeleteFunc(v.paused, hasExpired), slices.DeleteFunc(v.resumed, hasExpired)
+}
+
+// pauseViewers reserves capacity for the part of count that are no duplicates.
+func (v *pausedViewers) pauseViewers(count float64, now time.Time) {
+	endedCount := min(max(count, 0), v.duplicateCount)
+	if v.duplicateCount -= endedCount; count > endedCount {
+		v.paused = append(v.paused, viewerGroup{count - endedCount, v.viewerLoad, now.Add(maxViewerPause)})
+	}
 }
 
 // resumeViewers returns the part of count that had not paused.

@@ -120,3 +120,25 @@ func TestStreamsThatReturnToACDNHaveNotPaused(t *testing.T) {
 		assert.InDelta(t, test.expectedCount, viewers.sumLoad(), 100, name)
 	}
 }
+
+func TestGradualRiseOfDeparturesKeepsItsCapacity(t *testing.T) {
+	var viewers pausedViewers
+	now := time.Unix(1e9, 0)
+	runDepartures := func(settledCount, earlyCount int, duration time.Duration) (pausedCount float64) {
+		streams := model.StreamCounts{Active: 10000, NetDepartures: settledCount + earlyCount, SettledActive: 10000, SettledDepartures: settledCount}
+		report := model.Demand{Interval: time.Second, Streams: streams}
+		for range duration / time.Second {
+			now = now.Add(time.Second)
+			viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, 1)
+		}
+		return viewers.sumLoad()
+	}
+	assert.Zero(t, runDepartures(10, 0, 10*time.Minute))
+	assert.Zero(t, runDepartures(10, 50, 2*time.Minute), "these follow a surge of starts")
+	assert.Zero(t, runDepartures(20, 0, 5*time.Minute), "the admission reserve covers a small rise")
+	assert.Zero(t, runDepartures(10, 0, 10*time.Minute))
+	assert.GreaterOrEqual(t, runDepartures(10+50, 0, 2*time.Minute), 6000.0)
+	assert.GreaterOrEqual(t, runDepartures(10, 0, 2*time.Minute), 6000.0)
+	assert.Zero(t, runDepartures(10, 0, maxViewerPause))
+	assert.Zero(t, runDepartures(60, 0, 2*maxViewerPause), "a lasting rate becomes the baseline")
+}

@@ -14,6 +14,8 @@ const (
 	// A stream is active once its requests span minActiveSpan, which excludes the single misses of a CDN,
 	// and from the age activationDelay. One that changes its gateway is thus counted by both at the same time.
 	minActiveSpan, activationDelay = 2 * video.SegmentDuration, departureTimeout - video.SegmentDuration
+	// A stream is settled from settlingTime after its start until the last 1/creditsDivisor of its video.
+	settlingTime, creditsDivisor = time.Minute, 12
 )
 
 // streamSet holds the streams with a recent request, by their IDs.
@@ -22,10 +24,11 @@ type streamSet map[uint64]*streamActivity
 type streamActivity struct {
 	firstRequestAt, lastRequestAt      time.Time
 	isResumed, isActive, hasReachedEnd bool
+	isSettled                          bool
 	missRatio                          float64 // of its video, at its last request
 }
 
-func (s streamSet) recordRequest(request SegmentRequest, playing model.Traffic) {
+func (s streamSet) recordRequest(request SegmentRequest, duration time.Duration, playing model.Traffic) {
 	stream := s[request.StreamID]
 	if stream == nil {
 		if len(s) == maxStreams {
@@ -35,6 +38,7 @@ func (s streamSet) recordRequest(request SegmentRequest, playing model.Traffic) 
 		s[request.StreamID] = stream
 	}
 	stream.lastRequestAt, stream.hasReachedEnd = request.ArrivedAt, request.Remaining < 2*video.SegmentDuration
+	stream.isSettled = (stream.isResumed || request.ArrivedAt.Sub(stream.firstRequestAt) >= settlingTime) && request.Remaining >= duration/creditsDivisor
 	const prior = 0.01 // A video without traffic counts as uncached.
 	stream.missRatio = float64(min(1, (max(0, playing.Misses)+prior)/(max(0, playing.Requests)+prior)))
 }
@@ -46,6 +50,9 @@ func (s streamSet) takeCounts(now time.Time) (counts model.StreamCounts) {
 			if delete(s, id); stream.isActive && !stream.hasReachedEnd {
 				counts.NetDepartures++
 				counts.UncachedDepartures += stream.missRatio
+				if stream.isSettled {
+					counts.SettledDepartures++
+				}
 			}
 			continue
 		}
@@ -58,6 +65,9 @@ func (s streamSet) takeCounts(now time.Time) (counts model.StreamCounts) {
 		if stream.isActive {
 			counts.Active++
 			counts.UncachedActive += stream.missRatio
+			if stream.isSettled {
+				counts.SettledActive++
+			}
 		}
 	}
 	return counts

@@ -162,7 +162,7 @@ type SegmentRequest struct {
 // BeginRequest notes a request. The caller must pass the result to EndRequest.
 func (t *Tracker) BeginRequest(placement *video.Placement, arrived SegmentRequest) (request Request) {
 	t.update(placement, func(counts *videoCounts, _ time.Time) {
-		t.streams.recordRequest(arrived, counts.report.Playing)
+		t.streams.recordRequest(arrived, placement.Duration, counts.report.Playing)
 		if arrived.PlayedAt.Sub(arrived.ArrivedAt) < maxRequestDuration {
 			request = Request{change{counts: counts, waitingRate: 1.0 / video.SegmentSeconds, factor: 1}, arrived.ArrivedAt, arrived.PlayedAt}
 			t.wheel.insert(request.waiting, t.wheel.countSlotsUntil(arrived.PlayedAt))

@@ -114,3 +114,28 @@ func TestOnlyUnfinishedRegularStreamsDepart(t *testing.T) {
 		assert.Empty(t, tracker.streams, name)
 	}
 }
+
+func TestDeparturesAfterAStartOrBeforeTheEndAreNotSettled(t *testing.T) {
+	for name, test := range map[string]struct {
+		request                     SegmentRequest
+		requestCount, expectedCount int
+	}{
+		"after 40 s":    {SegmentRequest{IsFirst: true, Remaining: 30 * time.Minute}, 10, 0},
+		"after 2 min":   {SegmentRequest{IsFirst: true, Remaining: 30 * time.Minute}, 30, 1},
+		"resumed":       {SegmentRequest{Remaining: 30 * time.Minute}, 10, 1},
+		"final credits": {SegmentRequest{IsFirst: true, Remaining: 3 * time.Minute}, 30, 0},
+	} {
+		tracker, now := createTracker()
+		placement, count := createPlacement(), 0
+		placement.Duration = time.Hour
+		for second := range 150 {
+			if second%4 == 0 && second/4 < test.requestCount {
+				test.request.ArrivedAt, test.request.PlayedAt = *now, now.Add(time.Minute)
+				tracker.EndRequest(tracker.BeginRequest(placement, test.request))
+			}
+			*now = now.Add(time.Second)
+			count += tracker.TakeReport().Streams.SettledDepartures
+		}
+		assert.Equal(t, test.expectedCount, count, name)
+	}
+}

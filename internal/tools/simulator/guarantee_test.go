@@ -128,6 +128,11 @@ func TestAdmittedStreamsSurviveMoreFrequentSeeks(t *testing.T) {
 	require.Less(t, runOnSlowDisks(t, "overload-frequent-seeks").StallRatio, 0.01)
 }
 
+func TestAdmittedStreamsSurviveAGradualMassPause(t *testing.T) {
+	t.Parallel()
+	require.Less(t, runOnSlowDisks(t, "overload-hard-disk", "behavior_changes: [{at: 150s, pause_share: 0.6, pause: 150s, spread: 120s}]").StallRatio, 0.01)
+}
+
 func TestAdmittedStreamsSurviveARotatingPause(t *testing.T) {
 	t.Parallel()
 	const pauseCount, pauseSeconds = 23, 15

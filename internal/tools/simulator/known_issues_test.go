@@ -13,13 +13,6 @@ func TestAdmittedStreamsSurviveSeeksBeyondTheReserve(t *testing.T) {
 	}
 }
 
-func TestAdmittedStreamsSurviveAGradualMassPause(t *testing.T) {
-	t.Parallel()
-	if ratio := runOnSlowDisks(t, "overload-hard-disk", "behavior_changes: [{at: 150s, pause_share: 0.6, pause: 150s, spread: 120s}]").StallRatio; ratio >= 0.01 {
-		t.Skipf("known issue viewers_change_behavior: stall_ratio=%.3f, expected under 0.01", ratio)
-	}
-}
-
 func TestSmallFleetWithLongFilmsSurvivesFourDeadServers(t *testing.T) {
 	t.Parallel()
 	result := runFile(t, "fault-kill-four", "duration: 4m", "catalog: {groups: [{videos: 16, length: 2h, zipf: 0.8}]}",
