@@ -159,6 +159,19 @@ func (q *Queue) Advance(operation *Operation, deadline time.Time) bool {
 	return true
 }
 
+// Extend adds to the range of a waiting operation. It reports whether the operation is waiting.
+func (q *Queue) Extend(operation *Operation, byteCount, blockCount int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if operation.heap == nil {
+		return false
+	}
+	operation.Bytes, operation.BlockCount = operation.Bytes+byteCount, operation.BlockCount+blockCount
+	operation.Access.Bytes += byteCount
+	operation.device.waitingBytes[operation.Class] += byteCount
+	return true
+}
+
 // ResetDisk frees the channels of the operations that are running on a data directory, whose hung
 // disk has been replaced. Their tasks still complete if their I/O returns.
 func (q *Queue) ResetDisk(directory int) {

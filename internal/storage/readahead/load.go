@@ -10,17 +10,19 @@ import (
 
 // load is the disk operation that reads the blocks of a window. It holds no memory while it is queued.
 type load struct {
-	reader    *Reader
-	operation diskqueue.Operation
-	source    fragmentstore.Range
-	blocks    []*block
-	waiters   []*Request
+	reader     *Reader
+	operation  diskqueue.Operation
+	source     fragmentstore.Range
+	blocks     []*block
+	waiters    []*Request
+	hasStarted bool
 	// buffers[i] is the content of blocks[i]. It and err belong to the operation until it completes.
 	buffers []*buffer.Buffer
 	err     error
 }
 
-func (r *Reader) startLoad(request *Request) (*load, error) {
+// loadBlocks returns the blocks of a new window, which a new or an extended load will read.
+func (r *Reader) loadBlocks(request *Request) ([]*block, error) {
 	blocks := make([]block, 1+len(request.FollowingLengths))
 	started := &load{reader: r, source: request.Range, blocks: make([]*block, len(blocks))}
 	offset, length := request.Offset, request.Length
@@ -31,11 +33,16 @@ func (r *Reader) startLoad(request *Request) (*load, error) {
 		blocks[index] = block{offset: offset, length: length, load: started}
 		started.blocks[index], offset = &blocks[index], offset+int64(length)
 	}
+	if following := r.memory.findFollowingLoad(request, r.config.Queue.GetDiskFeedback(request.File, request.Deadline)); following != nil {
+		if shared := following.extendBackward(started.blocks); shared != nil {
+			return shared, nil
+		}
+	}
 	started.operation = diskqueue.Operation{
 		Task: started, Class: request.Class, File: request.File, Deadline: request.Deadline,
 		Bytes: int(offset - request.Offset), BlockCount: len(blocks),
 	}
-	return started, r.config.Queue.Submit(&started.operation)
+	return started.blocks, r.config.Queue.Submit(&started.operation)
 }
 
 // countAwaitedBlocks returns the length of the shortest prefix of blocks that satisfies all waiters.
@@ -60,6 +67,7 @@ func (l *load) countNeededBlocks() int {
 func (l *load) reserveBlocks() (count int) {
 	l.reader.mutex.Lock()
 	defer l.reader.mutex.Unlock()
+	l.hasStarted = true
 	memory, awaitedCount := &l.reader.memory, max(l.countAwaitedBlocks(), 1)
 	for neededCount := max(l.countNeededBlocks(), 1); count < neededCount; count++ {
 		l.blocks[count].exceedsCapacity = !memory.freeBytes(l.blocks[count].length)

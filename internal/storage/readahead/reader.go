@@ -90,13 +90,13 @@ func (r *Reader) submit(request *Request, mayLoad bool) bool {
 		request.Complete(cached, nil)
 		return true
 	case claimed == nil:
-		started, err := r.startLoad(request)
+		blocks, err := r.loadBlocks(request)
 		if err != nil {
 			r.mutex.Unlock()
 			request.Complete(nil, err)
 			return true
 		}
-		claimed, index = r.memory.addWindow(request, started.blocks, now), 0
+		claimed, index = r.memory.addWindow(request, blocks, now), 0
 	case claimed.readerID != request.ReaderID:
 		claimed, index = r.memory.addWindow(request, claimed.listBlocks(index, 1+len(request.FollowingLengths)), now), 0
 	}
@@ -140,8 +140,8 @@ func (r *Reader) Cancel(request *Request, keepsWindow bool) bool {
 
 // Describe returns the report on a block, without regard to flash.
 func (r *Reader) Describe(request *Request) selection.BlockReport {
-	report, cacheHitRate := r.describeWindows(request)
 	disk := r.config.Queue.GetDiskFeedback(request.File, request.Deadline)
+	report, cacheHitRate := r.describeWindows(request, disk)
 	report.Wait, report.Backlog, report.Positioning, report.SecondsPerByte = disk.Wait, disk.Backlog, disk.Positioning, disk.SecondsPerByte
 	if r.Cache.IsFull() {
 		report.YieldToCache(request.Length, cacheHitRate)
@@ -150,7 +150,7 @@ func (r *Reader) Describe(request *Request) selection.BlockReport {
 	return report
 }
 
-func (r *Reader) describeWindows(request *Request) (report selection.BlockReport, cacheHitRate float64) {
+func (r *Reader) describeWindows(request *Request, disk diskqueue.DiskFeedback) (report selection.BlockReport, cacheHitRate float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report = selection.BlockReport{Location: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
@@ -159,6 +159,9 @@ func (r *Reader) describeWindows(request *Request) (report selection.BlockReport
 		if held.claims[index].block.load != nil {
 			report.Location = selection.BeingRead
 		}
+	} else if following := r.memory.findFollowingLoad(request, disk); following != nil {
+		gapCount := int(following.source.Offset-request.Offset) / max(request.Length, 1)
+		report.Location, report.HeldBlocks = selection.BeingRead, gapCount+len(following.blocks)
 	}
 	return report, r.cacheReadRate / float64(max(1, r.memory.capacityBytes-r.memory.heldBytes))
 }

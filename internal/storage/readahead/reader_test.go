@@ -135,6 +135,10 @@ func TestRandomRequestsCompleteOnceAndLeakNoMemory(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		f := newFixture(t, random.IntN(30))
+		if seed%2 == 0 {
+			f.measureDisk()
+			f.congestDisk() // Queued operations are then extended.
+		}
 		var requests []*Request
 		for range 300 {
 			switch action := random.IntN(10); {
