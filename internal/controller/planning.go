@@ -99,6 +99,7 @@ func (p *planningLoop) run(ctx context.Context) {
 		p.peers.collectReports(ctx, listUnreachableNodes(p.fleet.GetView()))
 		view := p.fleet.GetView()
 		input := p.takeInput(view)
+		input.AreReplicasMoving = p.mover.IsExpanding()
 		p.peers.publishStep(input)
 		output := p.planner.Step(input)
 		p.planSeconds.Observe(time.Since(input.Now).Seconds())
@@ -124,9 +125,6 @@ func (p *planningLoop) applyProposal(ctx context.Context, proposal planner.Propo
 		return p.repairer.RemoveExtra(ctx, proposal.Placement.Reference(), proposal.Copy)
 	case planner.AddExtra:
 		return p.mover.CreateCopy(ctx, job)
-	}
-	if p.mover.IsExpanding() { // Moving read replicas relieves the same disks for less. The planner proposes the move again.
-		return nil
 	}
 	job.Purpose = mover.PurposeOptimizer
 	return p.repairer.MoveHome(ctx, job)

@@ -121,6 +121,14 @@ func TestMovesBalanceRandomPlacementAndStop(t *testing.T) {
 	}
 }
 
+func TestFragmentsMoveWhileReplicasThatServeNothingMove(t *testing.T) {
+	s := newSimulation(simulationConfig{modelPolicy, 36, 1, 100, 150, 0.005, 0.06})
+	s.input.AreReplicasMoving = true
+	s.populate(0.8)
+	s.run(60, arrivals{load: 0.8})
+	assert.Positive(t, s.countProposals(planner.MoveHome))
+}
+
 func TestMovesRespectZonesAndFreeSpace(t *testing.T) {
 	s := newSimulation(simulationConfig{modelPolicy, 36, 1, 100, 150, 0.005, 0.06})
 	s.input.Servers[0].Status.FreeBytes = 0

@@ -78,6 +78,8 @@ type Input struct {
 	Premieres []Premiere     // all announced peaks; the planner ignores those that are over
 	// IsLoadingPlacements means that an earlier Output.Missing is still being answered. The step then lists none.
 	IsLoadingPlacements bool
+	// AreReplicasMoving means that read replicas are moving to new nodes.
+	AreReplicasMoving bool `cbor:"-"`
 	// IsShadow means that the step only keeps a standby's state current. It proposes nothing.
 	IsShadow bool
 }
