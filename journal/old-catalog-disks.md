@@ -41,3 +41,12 @@ In a large cluster, a disk that lacks exactly one write passes if all of its nod
 
 - The first draft let every shard open once shard 0 was closed. A forced recovery closes the shards one at a time, so another could have served old records in between.
 - A replica that waits was first to be unready. The installation tests start the storage nodes only after `vodstore catalog status` succeeds, as an operator's script may.
+- The first version took a disk that lacks only commits without markers, such as premieres and moves, for harmless. A model-run check showed that the shard then uses their revisions again, in the same incarnation.
+  A gateway's earlier read then outranked a later delete, and was served in the next outage (`test/repro/old_disk_lowers_revision.py`). Gateways now trust no revision across such a restart:
+  - A storage node vouches for no read from over a second before the video's last write arrived. A restart of all members takes at least that second.
+  - The cursor in the log of removals is the revision and checksum of its last entry, and each poll requires that entry.
+
+## What remains
+
+Such a disk still loses those commits unnoticed, as a restore does. The audit repairs the moves, and `vodstore catalog rebuild` finds them at once.
+Recording every commit would need a write on each storage node for each heartbeat of the controller.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/markerquorum"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -100,7 +101,7 @@ func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
 	monitor := NewMonitor(store, slices.Values([]video.Reference{purged, kept}), func(video.Reference) {})
 	monitor.shards[0].completeAt.Store(new(time.Now().Add(-time.Minute)))
 	require.NoError(t, store.BeginIncarnation(ctx))
-	monitor.pollShard(ctx, 0, 0)
+	monitor.pollShard(ctx, 0, catalog.RemovalCursor{})
 	require.ErrorIs(t, monitor.CheckEvidence(ctx, kept, 8), kv.ErrUnavailable)
 
 	nodes := &outage{}

@@ -79,13 +79,13 @@ func (m *Monitor) Run(ctx context.Context) {
 	group.Go(func() { wait.Repeat(ctx, pollInterval, func() { m.pollIncarnation(ctx) }) })
 	for shardIndex := range m.catalog.ShardCount() {
 		group.Go(func() {
-			var revision int64
+			var cursor catalog.RemovalCursor
 			var incarnation uint64
 			wait.Repeat(ctx, pollInterval, func() {
 				if latest := m.incarnation.Load(); latest != incarnation {
-					incarnation, revision = latest, 0 // The revisions belong to another history.
+					incarnation, cursor = latest, catalog.RemovalCursor{} // The revisions belong to another history.
 				}
-				revision = m.pollShard(ctx, shardIndex, revision)
+				cursor = m.pollShard(ctx, shardIndex, cursor)
 			})
 		})
 	}
@@ -113,10 +113,10 @@ func (m *Monitor) pollIncarnation(ctx context.Context) {
 	m.incarnationPolledAt.Store(&startedAt)
 }
 
-// pollShard returns the revision up to which all removals have been applied.
-func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision int64) int64 {
+// pollShard returns the cursor up to which all removals have been applied.
+func (m *Monitor) pollShard(ctx context.Context, shardIndex int, after catalog.RemovalCursor) catalog.RemovalCursor {
 	shard, startedAt := &m.shards[shardIndex], time.Now()
-	restrictions, revision, err := m.catalog.ListRestrictions(ctx, shardIndex, afterRevision)
+	restrictions, next, err := m.catalog.ListRestrictions(ctx, shardIndex, after)
 	removed, isRebuilding := m.applyRestrictions(restrictions), false
 	if errors.Is(err, catalog.ErrRemovalsUnknown) {
 		shard.gapAt.Store(new(time.Now()))
@@ -128,16 +128,17 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 		isRebuilding = true
 		var isDeleted map[string]bool
 		isDeleted, err = m.catalog.ListTakedowns(ctx, shardIndex)
-		removed, revision = slices.DeleteFunc(append(m.listOpenVersions(shardIndex), shard.pending...), func(reference video.Reference) bool { return !isDeleted[reference.ID] }), 0
+		removed = slices.DeleteFunc(append(m.listOpenVersions(shardIndex), shard.pending...), func(reference video.Reference) bool { return !isDeleted[reference.ID] })
+		next = catalog.RemovalCursor{}
 	}
 	if err != nil {
-		return afterRevision
+		return after
 	}
 	m.applyLoggedRemovals(ctx, shardIndex, removed)
 	if shard.polledAt.Store(&startedAt); !isRebuilding {
 		shard.completeAt.Store(&startedAt)
 	}
-	return revision
+	return next
 }
 
 // applyLoggedRemovals also ends the streams of pending removals, but with catalog.ErrUnavailable, unless a lookup can publish them.

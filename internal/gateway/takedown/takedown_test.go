@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
@@ -29,9 +30,9 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			cancelled, cancel := context.WithCancel(ctx)
 			cancel()
 			monitor.shards[0].polledAt.Store(new(time.Now().Add(-time.Minute)))
-			monitor.pollShard(cancelled, 0, 0)
+			monitor.pollShard(cancelled, 0, catalog.RemovalCursor{})
 			require.False(t, monitor.IsCurrent("clip-0", time.Minute))
-			revision := monitor.pollShard(ctx, 0, 0)
+			cursor := monitor.pollShard(ctx, 0, catalog.RemovalCursor{})
 			require.True(t, monitor.IsCurrent("clip-0", time.Minute))
 			require.NoError(t, monitor.CheckRemovals(open[0]))
 
@@ -39,8 +40,9 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			for _, reference := range deleted {
 				require.NoError(t, store.DeleteVideo(ctx, reference.ID))
 			}
-			revision = monitor.pollShard(ctx, 0, revision+revisionOffset)
-			monitor.pollShard(ctx, 0, revision)
+			cursor.Revision += revisionOffset
+			cursor = monitor.pollShard(ctx, 0, cursor)
+			monitor.pollShard(ctx, 0, cursor)
 			require.ElementsMatch(t, deleted, closed)
 			require.ErrorIs(t, monitor.CheckRemovals(open[0]), kv.ErrNotFound)
 			require.NoError(t, monitor.CheckRemovals(open[100]))
@@ -55,18 +57,18 @@ func TestRemovalWhileAVersionOpensIsApplied(t *testing.T) {
 		monitor := NewMonitor(store, slices.Values([]video.Reference{}), func(reference video.Reference) { closed = append(closed, reference) })
 		deleted, kept := catalogtest.NewRecord("deleted", 1), catalogtest.NewRecord("kept", 1)
 		require.NoError(t, errors.Join(catalogtest.Commit(ctx, store, deleted), catalogtest.Commit(ctx, store, kept)))
-		var revision int64
+		var cursor catalog.RemovalCursor
 		if !hasGap {
-			revision = monitor.pollShard(ctx, 0, 0)
+			cursor = monitor.pollShard(ctx, 0, catalog.RemovalCursor{})
 		}
 		lookupStartedAt := time.Now()
 		require.NoError(t, store.DeleteVideo(ctx, deleted.ID))
-		revision = monitor.pollShard(ctx, 0, revision)
+		cursor = monitor.pollShard(ctx, 0, cursor)
 		closed = nil
 
 		require.Equal(t, hasGap, monitor.Track(deleted.Reference(), lookupStartedAt) == nil)
 		require.NoError(t, monitor.Track(kept.Reference(), lookupStartedAt))
-		monitor.pollShard(ctx, 0, revision)
+		monitor.pollShard(ctx, 0, cursor)
 		require.Equal(t, []video.Reference{deleted.Reference()}, closed)
 		require.Empty(t, monitor.shards[0].listUnconfirmed())
 	}
@@ -81,7 +83,7 @@ func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
 	require.NoError(t, store.BeginIncarnation(ctx))
 	require.ErrorIs(t, store.DeleteVideo(ctx, "deleted"), kv.ErrNotFound)
 	monitor.pollIncarnation(ctx)
-	monitor.pollShard(ctx, 0, 0)
+	monitor.pollShard(ctx, 0, catalog.RemovalCursor{})
 	require.Equal(t, open[1:], closed)
 	require.NoError(t, monitor.CheckRemovals(open[0]))
 
@@ -93,7 +95,7 @@ func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
 func TestAppliedTakedownNeedsNoFurtherLookup(t *testing.T) {
 	store, deleted := catalogtest.Start(t, 1), video.Reference{ID: "deleted", Version: video.NewVersion()}
 	monitor := NewMonitor(store, slices.Values([]video.Reference{deleted}), func(video.Reference) {})
-	monitor.pollShard(t.Context(), 0, 0)
+	monitor.pollShard(t.Context(), 0, catalog.RemovalCursor{})
 	store.Close()
 	require.ErrorIs(t, monitor.CheckRemovals(deleted), kv.ErrNotFound)
 }

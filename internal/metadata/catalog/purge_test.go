@@ -21,9 +21,15 @@ func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
 		require.NoError(t, catalogtest.Commit(ctx, client, record))
 		references = append(references, record.Reference())
 	}
-	_, firstRevision, err := client.ListRestrictions(ctx, 0, 0)
+	_, first, err := client.ListRestrictions(ctx, 0, catalog.RemovalCursor{})
 	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
 
+	getRevision := func() int64 {
+		response, err := client.Shards[0].Get(ctx, "absent")
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	firstRevision := getRevision()
 	interruption := errors.New("interrupted after the first write")
 	client.InterceptNextWrite(interruption, func(send func() bool) { require.True(t, send()) })
 	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), interruption)
@@ -31,11 +37,11 @@ func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
 	require.ErrorIs(t, err, kv.ErrNotFound)
 
 	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), kv.ErrNotFound)
-	removed, lastRevision, err := client.ListRestrictions(ctx, 0, firstRevision)
+	removed, _, err := client.ListRestrictions(ctx, 0, first)
 	require.NoError(t, err)
 	require.Len(t, removed, len(references))
 	for _, reference := range references {
 		require.Contains(t, removed, catalog.Restriction{Reference: reference})
 	}
-	require.Less(t, lastRevision-firstRevision, int64(versionCount/5), "transactions")
+	require.Less(t, getRevision()-firstRevision, int64(versionCount/5), "transactions")
 }

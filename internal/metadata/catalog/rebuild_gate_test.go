@@ -23,7 +23,7 @@ func TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes(t *testing.T) {
 		_, lookupErr := client.GetVideo(ctx, "pilot")
 		_, listingErr := client.ListVideos(ctx, "", "", 1)
 		_, backupErr := backup.Write(ctx, client, "cluster", io.Discard)
-		_, _, removalsErr := client.ListRestrictions(ctx, 1, 0)
+		_, _, removalsErr := client.ListRestrictions(ctx, 1, catalog.RemovalCursor{})
 		for _, err := range []error{lookupErr, listingErr, backupErr, removalsErr, client.DeleteVideo(ctx, "pilot")} {
 			require.ErrorIs(t, err, kv.ErrUnavailable)
 		}

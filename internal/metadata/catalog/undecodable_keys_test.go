@@ -20,7 +20,7 @@ func TestUndecodableKeysStopNoTakedown(t *testing.T) {
 	catalogtest.PutRawValue(t, credentials, "invalid", "purge/0", "removal/x")
 	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
 	require.Equal(t, []string{catalog.EventVideoDeleted}, listDueEvents(t, client))
-	_, _, err := client.ListRestrictions(ctx, 0, 1)
+	_, _, err := client.ListRestrictions(ctx, 0, catalog.RemovalCursor{Revision: 1})
 	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
 
 	catalogtest.PutRawValue(t, credentials, "invalid", "deleted/other")

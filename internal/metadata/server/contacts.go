@@ -20,7 +20,7 @@ import (
 const (
 	surveyInterval = 500 * time.Millisecond
 	// A process that has run for announcementDelay has heard from the running members, and keeps what they said for announcementLifetime.
-	announcementDelay, announcementLifetime = 2 * surveyInterval, 10 * time.Second
+	announcementDelay, announcementLifetime = max(2*surveyInterval, control.MinCatalogRestartTime), 10 * time.Second
 	// contactsFile has the plannedContacts, so that a restarted member finds the shards that it does not hold.
 	contactsFile = "contacts.json"
 )

@@ -10,6 +10,9 @@ import (
 // GetLastWrite, which is only a query, lets a gateway without metadata prove that a video has not changed.
 const GetLastWrite Procedure[LastWriteRequest, LastWrite] = "/vodstore.v1.Storage/GetLastWrite"
 
+// MinCatalogRestartTime is the least time between the last read before a restart of all members and the next commit.
+const MinCatalogRestartTime = time.Second
+
 // LastWriteRequest selects a video.
 type LastWriteRequest struct {
 	VideoID string `cbor:"1,keyasint"`
@@ -21,7 +24,7 @@ type LastWriteRequest struct {
 type LastWrite struct {
 	// Commit is the latest of those with a revision, and at least the beginning of the node's incarnation.
 	Commit Commit `cbor:"1,keyasint"`
-	// CompleteAge also ends at the last marker of the video whose revision is unknown.
+	// CompleteAge also ends at the last marker of the video whose revision is unknown, and MinCatalogRestartTime before Commit arrived.
 	CompleteAge time.Duration `cbor:"2,keyasint"`
 	// NewNodeCount counts the nodes of the roster above the request's LastNodeID.
 	NewNodeCount int `cbor:"3,keyasint,omitempty"`

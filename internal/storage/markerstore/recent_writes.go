@@ -25,7 +25,7 @@ type recentWrites struct {
 
 type lastWrite struct {
 	commit control.Commit
-	// unnumberedAt is the arrival of the last marker from a sender of v0.7.0, or zero.
+	// unnumberedAt is the time before which a read may lack a write although its revision is higher, or zero.
 	unnumberedAt time.Time
 }
 
@@ -48,8 +48,12 @@ func (r *recentWrites) addRequest(request *control.WriteMarkersRequest, incarnat
 		write := r.getWrite(hash)
 		if request.Revision == nil {
 			write.unnumberedAt = time.Now()
-		} else {
-			write.commit = selectLaterCommit(write.commit, control.Commit{Incarnation: incarnation, Revision: *request.Revision})
+		} else if commit := (control.Commit{Incarnation: incarnation, Revision: *request.Revision}); commit.Compare(write.commit) > 0 {
+			write.commit = commit
+			// A restart on old disks may have lost commits without markers, and then uses their revisions again.
+			if restartedAt := time.Now().Add(-control.MinCatalogRestartTime); commit.Revision != 0 && restartedAt.After(write.unnumberedAt) {
+				write.unnumberedAt = restartedAt
+			}
 		}
 		if len(r.current) >= videosPerGeneration {
 			r.previous, r.current, r.completeSince, r.currentSince = r.current, map[uint64]lastWrite{}, r.currentSince, time.Now()

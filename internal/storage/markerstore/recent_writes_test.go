@@ -30,13 +30,13 @@ func TestLastWriteCoversOnlyWhatTheNodeRemembers(t *testing.T) {
 		}
 		addWrite("from-v0.7.0", nil)
 		time.Sleep(time.Minute)
-		requireLastWrite("film", 9, time.Hour+time.Minute)
+		requireLastWrite("film", 9, time.Minute+control.MinCatalogRestartTime)
 		requireLastWrite("other", 0, time.Hour+time.Minute)
 		requireLastWrite("from-v0.7.0", 0, time.Minute)
 
 		for index := range 2 * videosPerGeneration {
 			if addWrite(fmt.Sprint(index), new(int64(10))); index == videosPerGeneration {
-				requireLastWrite("film", 9, time.Hour+time.Minute)
+				requireLastWrite("film", 9, time.Minute+control.MinCatalogRestartTime)
 				time.Sleep(time.Second)
 			}
 		}
