@@ -17,10 +17,11 @@ const keepAliveInterval = 20 * time.Second
 
 // keepConnections keeps a standby connected to every node until ctx ends, so that its first plan waits for no handshake.
 func (p *Process) keepConnections(ctx context.Context) {
-	for wait.Sleep(ctx, keepAliveInterval) {
-		if p.standbyContext.Load() == nil {
+	for delay := health.PollInterval; wait.Sleep(ctx, delay); {
+		if delay = health.PollInterval; p.standbyContext.Load() == nil {
 			continue
 		}
+		delay = keepAliveInterval
 		nodes, _ := p.catalog.ListNodes(ctx) // The next round repeats what fails.
 		var calls errgroup.Group
 		calls.SetLimit(loop.ConcurrentCalls)
