@@ -29,3 +29,18 @@ func TestClusterStartsWithANewStorageNodeDuringARebuild(t *testing.T) {
 	defer started.Stop()
 	require.Empty(t, started.DescribeExits())
 }
+
+// A restarted catalog lets no storage node become ready before most of them run.
+func TestClusterOfSeveralBatchesRestarts(t *testing.T) {
+	defer func(previous int) { *localcluster.MaxStartingProcesses = previous }(*localcluster.MaxStartingProcesses)
+	stopped := testcluster.Start(t, localcluster.Config{StorageNodes: 12})
+	stopped.Stop()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	*localcluster.MaxStartingProcesses = 4
+	started, err := localcluster.Start(ctx, stopped.Config)
+	require.NoError(t, err)
+	defer started.Stop()
+	require.Empty(t, started.DescribeExits())
+}

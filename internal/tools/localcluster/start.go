@@ -12,12 +12,13 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // maxStartingProcesses bounds the processes that are running and not yet ready. Each retries its
 // registration, so hundreds at once leave the metadata members too little CPU time to elect a leader.
-const maxStartingProcesses = 32
+var maxStartingProcesses = 32
 
 // startStages lists the roles so that each stage needs only the earlier ones to become ready.
 var startStages = [][]cluster.Role{{cluster.RoleMetadata}, {cluster.RoleStorage}, {cluster.RoleController, cluster.RoleGateway}}
@@ -52,7 +53,7 @@ func (c *Cluster) checkPortConflicts() error {
 	return nil
 }
 
-// startProcesses returns once every process is ready, has exited or may be waiting for a rebuild.
+// startProcesses returns once every process is ready, has exited or may be waiting for later ones.
 func (c *Cluster) startProcesses(ctx context.Context, prepareProcess func(*Process) error) error {
 	nodeClient, err := c.newNodeClient()
 	if err != nil {
@@ -94,8 +95,8 @@ func (c *Cluster) startBatch(ctx context.Context, nodeClient *http.Client, store
 	}
 	return c.waitForCheck(ctx, []cluster.Role{cluster.RoleMetadata}, func() error {
 		err := c.checkProcesses(ctx, nodeClient, batch)
-		// A new storage node waits for the rebuild, which needs the processes of later batches.
-		if err != nil && batch[0].Role == cluster.RoleStorage && isRebuilding(ctx, store) {
+		// A storage node may wait for a rebuild or for the catalog's confirmation, which need the processes of later batches.
+		if err != nil && batch[0].Role == cluster.RoleStorage && (c.isUnconfirmed(ctx, nodeClient) || isRebuilding(ctx, store)) {
 			return nil
 		}
 		return err
@@ -107,4 +108,11 @@ func isRebuilding(ctx context.Context, store *catalog.Catalog) bool {
 	defer cancel()
 	state, err := store.GetRebuildState(ctx)
 	return err == nil && state.IsIncomplete
+}
+
+func (c *Cluster) isUnconfirmed(ctx context.Context, nodeClient *http.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, err := control.GetMemberStatus.Call(ctx, nodeClient, c.GetProcess(c.ListNames(cluster.RoleMetadata)[0]).Address, &control.Empty{})
+	return err == nil && status.Shards[0].Refusal != ""
 }
