@@ -5,7 +5,7 @@ extends: library-flash.yaml
 viewers: 350000
 duration: 345s
 # The default settings. The machines' disks are shared, so a budget stands for the free space of 16 TB disks that hold 10 TB.
-cluster: {gateways: 100, admission_reserve: 0.2, extra_copy_fraction: 0.55}
+cluster: {gateways: 100, least_requests: true, admission_reserve: 0.2, extra_copy_fraction: 0.55}
 fleet:
   - {servers: 1800, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms,
      open_operations: 1, flash_latency: 100us, flash_bytes_per_second: 500MB}

@@ -11,7 +11,7 @@ CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 # The metrics of each role, without their prefix. All labels but the disk queue's class are summed.
 METRIC_PATTERNS = {
     "storage": "stored_bytes|replica_bytes|assigned_memory_bytes|flash_cache_bytes|read_bytes_total|disk_read_bytes_total|operations_total|channel_seconds_total",
-    "gateway": "segments_total|starts_total|refusals_total|uploads_total|(?:segment|startup|lookup)_seconds_(?:sum|count)",
+    "gateway": "segments_total|starts_total|refusals_total|uploads_total|forwarded_starts_total|wakeup_delay_seconds|offloaded_streams_ratio|(?:segment|startup|lookup)_seconds_(?:sum|count)",
 }
 
 
@@ -21,7 +21,7 @@ def read_metrics(role: str, port: int) -> dict[str, float]:
     values: dict[str, float] = collections.defaultdict(float)
     for name, labels, value in re.findall(rf"^vodstore_{role}_({METRIC_PATTERNS[role]})({{.*}})? (\S+)$", text, re.MULTILINE):
         operation_class = re.search(r'class="(\w+)"', labels)
-        values[f"{name}:{operation_class[1]}" if operation_class else name] += round(float(value), 2)
+        values[f"{name}:{operation_class[1]}" if operation_class else name] += round(float(value), 3)
     return {name: value for name, value in values.items() if value}
 
 
