@@ -20,13 +20,13 @@ import (
 type Assignment struct {
 	VideoID     string
 	Version     video.Version
-	Homes       [video.TotalFragments]video.Copy
-	Extras      []video.Copy // a sample of those that contain the object
+	Homes       packedCopies
+	Extras      packedCopies // a sample of those that contain the object
 	ObjectIndex int
 	Object      manifest.Object
 	// Offset is that of the object's block. BlockLengths has that block and those that a window may include.
 	Offset       int64
-	BlockLengths []uint32
+	BlockLengths packedLengths
 	// RangeOffsets has the offsets of the blocks at which the ranges of Extras begin and end, by object index.
 	RangeOffsets map[int]int64
 	Slack        time.Duration
@@ -45,7 +45,7 @@ type AssignmentResult struct {
 // PortableWindow is a knownWindow between two processes.
 type PortableWindow struct {
 	First, End    int
-	Copies        []video.Copy
+	Copies        packedCopies
 	Age           time.Duration
 	IsInterrupted bool
 	Hit           model.DiskWork `cbor:",omitzero"`
@@ -76,7 +76,7 @@ func (r *Reader) NewAssignment(placement *video.Placement, layout *Layout, objec
 	sequence := priority.Sequence
 	sequence.End = min(sequence.End, len(layout.Offsets)-1)
 	assignment := &Assignment{
-		VideoID: placement.ID, Version: placement.Version, Homes: placement.Homes, Extras: r.sampleExtras(layout.getCopyIndex(placement), objectIndex),
+		VideoID: placement.ID, Version: placement.Version, Homes: placement.Homes[:], Extras: r.sampleExtras(layout.getCopyIndex(placement), objectIndex),
 		ObjectIndex: objectIndex, Object: layout.Manifest.Objects[objectIndex], Offset: layout.Offsets[objectIndex],
 		RangeOffsets: map[int]int64{}, Slack: time.Until(priority.Deadline), Sequence: sequence,
 	}
@@ -84,6 +84,7 @@ func (r *Reader) NewAssignment(placement *video.Placement, layout *Layout, objec
 		assignment.Window = layout.exportWindow(sequence.ReaderID, objectIndex)
 	}
 	end := max(objectIndex+1, min(sequence.End, objectIndex+selection.MaxWindowBlocks))
+	assignment.BlockLengths = make(packedLengths, 0, end-objectIndex)
 	for index := objectIndex; index < end; index++ {
 		assignment.BlockLengths = append(assignment.BlockLengths, uint32(layout.Offsets[index+1]-layout.Offsets[index]))
 	}
@@ -123,8 +124,8 @@ var sparseLayouts = sync.Pool{New: func() any { return new(Layout) }}
 // newLayout returns a Layout from sparseLayouts. It has no manifest, and its Offsets are valid only where this read uses them.
 func (a *Assignment) newLayout() (*Layout, error) {
 	end := a.ObjectIndex + len(a.BlockLengths)
-	if a.ObjectIndex < 0 || len(a.BlockLengths) == 0 || max(end, a.Sequence.End) > manifest.MaxObjectCount {
-		return nil, fmt.Errorf("invalid assignment: object_index=%d block_count=%d sequence_end=%d", a.ObjectIndex, len(a.BlockLengths), a.Sequence.End)
+	if a.ObjectIndex < 0 || len(a.BlockLengths) == 0 || len(a.Homes) != video.TotalFragments || max(end, a.Sequence.End) > manifest.MaxObjectCount {
+		return nil, fmt.Errorf("invalid assignment: object_index=%d block_count=%d home_count=%d sequence_end=%d", a.ObjectIndex, len(a.BlockLengths), len(a.Homes), a.Sequence.End)
 	}
 	layout := sparseLayouts.Get().(*Layout)
 	count := max(end, a.Sequence.End) + 1
@@ -170,7 +171,7 @@ func (r *Reader) ReadAssignment(ctx context.Context, assignment *Assignment, rec
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	source := &assignedPlacement{cancel: cancel}
-	source.ID, source.Version, source.Homes, source.Extras = assignment.VideoID, assignment.Version, assignment.Homes, assignment.Extras
+	source.ID, source.Version, source.Homes, source.Extras = assignment.VideoID, assignment.Version, [video.TotalFragments]video.Copy(assignment.Homes), assignment.Extras
 	priority := Priority{Deadline: receivedAt.Add(assignment.Slack), Source: source, Sequence: assignment.Sequence, Work: &result.Work}
 	badCopyCount := r.countBadCopies(&source.Placement)
 	object, err := r.startBlockOperation(&source.Placement, layout, assignment.ObjectIndex, priority).readObject(ctx, assignment.Object)

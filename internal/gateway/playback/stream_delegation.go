@@ -16,6 +16,10 @@ import (
 // Browsers request a segment's video within 20 ms of its audio, in either order (journal/delegated-reads.md).
 const maxAudioWait, audioPollInterval = 100 * time.Millisecond, 10 * time.Millisecond
 
+// Up to maxRelayedAudioBytes, a second transfer costs less CPU time than an order. Small video segments are
+// delegated nevertheless, so that the owners relay only a few percent of any library's bytes.
+const maxRelayedAudioBytes = 128 << 10
+
 // waitForDelegatedAudio returns the audio part if a request for the video brings it soon, and otherwise nil.
 // Reading the object here would mean relaying the video.
 func (s *streamRequest) waitForDelegatedAudio(audio segmentcache.Key) (entry *segmentcache.Entry) {
@@ -42,7 +46,8 @@ func (s *streamRequest) selectDelegate(slice manifest.Slice, hasAudio bool) *for
 	isStartOfSegment := s.resource.Kind == hls.KindSegment && !s.hasSentSlice && s.body.GetSize() == 0 && len(s.request.Header["If-Match"]) == 0
 	// The stream's other requests find the rest of an object only in this gateway's cache.
 	isMostOfObject := 2*slice.Length > int(s.object.Length)
-	if !isStartOfSegment || !isMostOfObject || hasAudio && s.server.Cache.IsPinnedOrReading(s.object) {
+	isSmallAudio := slice.Length <= maxRelayedAudioBytes && isAuxiliarySegment(s.version.Layout.Manifest, slice.Object)
+	if !isStartOfSegment || !isMostOfObject || isSmallAudio || hasAudio && s.server.Cache.IsPinnedOrReading(s.object) {
 		return nil
 	}
 	return delegate

@@ -68,6 +68,10 @@ func (s *streamRequest) forecastSwitches(readerID uint32, index int) (forecast s
 
 // isLadderRung reports whether the object at index belongs to one of several variants, and not to audio or subtitles.
 func isLadderRung(stored *manifest.Manifest, index int) bool {
-	return strings.Count(stored.Package.Multivariant, "#EXT-X-STREAM-INF") > 1 &&
-		!slices.ContainsFunc(stored.ListSegmentRuns(), func(run video.Run) bool { return run.IsAuxiliary && run.Segments.Contains(index) })
+	return strings.Count(stored.Package.Multivariant, "#EXT-X-STREAM-INF") > 1 && !isAuxiliarySegment(stored, index)
+}
+
+// isAuxiliarySegment reports whether the object at index is a segment of a package's audio or subtitles.
+func isAuxiliarySegment(stored *manifest.Manifest, index int) bool {
+	return slices.ContainsFunc(stored.ListSegmentRuns(), func(run video.Run) bool { return run.IsAuxiliary && run.Segments.Contains(index) })
 }
