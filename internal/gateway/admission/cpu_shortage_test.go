@@ -15,9 +15,17 @@ func TestRefusalsEndWithAShortageOfCPUTime(t *testing.T) {
 	f.playViewers(400, 0, time.Minute)
 	f.playViewers(80, 100, time.Minute) // Other processes take the processors.
 	f.playViewers(80, 0, time.Minute)
-	if count := f.countAdmitted(100); count < 100 {
-		t.Skipf("known issue needless_refusals: a minute after the shortage, a gateway that carried 400 viewers admits %d of 100 starts beside 80 viewers", count)
-	}
+	assert.Equal(t, 100, f.countAdmitted(100))
+}
+
+func TestSaturationWithoutViewersLeavesNoLimit(t *testing.T) {
+	f := newFixture()
+	f.setStates(ServerState{})
+	f.playViewers(0, 100, time.Minute) // Uploads take the processors.
+	assert.True(t, f.IsAtGatewayLimit())
+	f.playViewers(0, 0, 4*time.Second)
+	assert.False(t, f.IsAtGatewayLimit())
+	assert.Equal(t, 1000, f.countAdmitted(1000))
 }
 
 func TestStartsThatFillBuffersRaiseTheLimitAfterAShortageOfCPUTime(t *testing.T) {

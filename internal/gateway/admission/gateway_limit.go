@@ -18,6 +18,9 @@ const (
 	limitMargin = 1.01
 	// Afterwards the limit doubles in relaxationFactor times the saturation's duration, or at most maxRelaxationTime.
 	relaxationFactor, maxRelaxationTime = 6, 2 * time.Minute
+	// A saturation at under half of the usual throughput has another cause, such as uploads or other processes, and is forgotten
+	// sooner. The usual throughput is the highest without a backlog in about usualTime, and at least minUsualThroughput.
+	minUsualThroughput, usualTime, minRelaxationTime = 20, 10 * time.Minute, time.Second
 )
 
 // gatewayLimit finds the capacity of the gateway's own processors and memory: while work always waits
@@ -26,8 +29,9 @@ const (
 type gatewayLimit struct {
 	backlogShare float64
 	// throughput is the objects per second at saturatedAt, or the highest since then.
-	throughput  float64
-	saturatedAt time.Time
+	throughput      float64
+	usualThroughput float64
+	saturatedAt     time.Time
 	// saturatedFor sums the saturations that are less than maxRelaxationTime apart.
 	saturatedFor time.Duration
 }
@@ -37,6 +41,8 @@ func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, de
 	hasBacklog := float64(waitingCount) >= max(minBacklogCount, minBacklogSeconds*deliveredRate) || wakeupDelay.Seconds() >= minBacklogSeconds
 	if hasBacklog {
 		l.backlogShare += 1.0 / sampleWindow
+	} else {
+		l.usualThroughput = max(l.usualThroughput*(1-SampleInterval.Seconds()/usualTime.Seconds()), deliveredRate)
 	}
 	l.throughput = max(l.throughput, deliveredRate)
 	if hasBacklog && l.isSaturated() {
@@ -53,7 +59,9 @@ func (l *gatewayLimit) isSaturated() bool { return l.backlogShare > saturatedSha
 // lasting limit is found again with a small excess, and then fast, so that a passing one is soon forgotten.
 // It is +Inf for a gateway that has never been saturated.
 func (l *gatewayLimit) computeMaxRate(now time.Time) float64 {
-	age := now.Sub(l.saturatedAt).Seconds() / min(relaxationFactor*l.saturatedFor, maxRelaxationTime).Seconds()
+	relevance := min(1, 2*l.throughput/max(l.usualThroughput, minUsualThroughput))
+	relaxationSeconds := relevance * relevance * min(relaxationFactor*l.saturatedFor, maxRelaxationTime).Seconds()
+	age := now.Sub(l.saturatedAt).Seconds() / max(relaxationSeconds, minRelaxationTime.Seconds())
 	return max(throughputShare*l.throughput, 1) * math.Exp2(age*age)
 }
 
