@@ -2,7 +2,11 @@ package cluster_test
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"net/http"
+	"path"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -10,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -56,4 +61,44 @@ func TestSlowGatewayPassesStartsToAPeer(t *testing.T) {
 		}
 		require.Equal(t, expected.header, relayed.header)
 	}, waitTimeout, pollInterval)
+}
+
+func TestProxyRepeatsAStartThatAFullGatewayCannotTake(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit, startCount = 2000, 60
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 3})
+	proxy, content := harness{gateway: h.StartProxy(t, h.Gateways[1:]...)}, generateContent(1, startCount)
+	record := h.upload(t, "clip", content)
+	fillGateway := func(index int) {
+		pid := h.GetProcess(fmt.Sprint("gateway-", index)).PID
+		require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+		for range descriptorLimit * 81 / 100 {
+			connection, err := net.Dial("tcp", strings.TrimPrefix(h.Gateways[index], "http://"))
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = connection.Close() }) // The gateway may have closed it.
+			_, err = fmt.Fprint(connection, "GET /healthz HTTP/1.1\r\nHost: gateway\r\n\r\n")
+			require.NoError(t, err)
+		}
+		require.Eventually(t, func() bool {
+			return h.selectGateway(index).get(t, record.PlaybackPath).status == http.StatusServiceUnavailable
+		}, waitTimeout, pollInterval)
+	}
+	fillGateway(0)
+	refusedCount := 0
+	for index := range startCount {
+		if started := proxy.get(t, record.PlaybackPath); started.status == http.StatusServiceUnavailable {
+			refusedCount++
+		} else {
+			// The index makes each range a miss in the proxy's cache.
+			lines := strings.Fields(string(started.requireStatus(t, http.StatusOK).body))
+			playlistPath := path.Join(path.Dir(record.PlaybackPath), lines[len(lines)-1])
+			require.Equal(t, content[:index+1], proxy.get(t, proxy.listURIs(t, playlistPath)[0], "Range", fmt.Sprint("bytes=0-", index)).body)
+		}
+	}
+	require.Less(t, refusedCount, startCount/10, "five random keys rarely all select the full gateway")
+	require.Zero(t, h.sumCounter(t, "forwarded_requests_total"), "a stream follows its start")
+
+	fillGateway(1)
+	fillGateway(2)
+	require.NotEmpty(t, proxy.get(t, record.PlaybackPath).requireStatus(t, http.StatusServiceUnavailable).header.Get("Retry-After"))
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -24,6 +25,9 @@ const (
 	// OpenAuthorizationPath is for a response that the proxy has begun, which outlasts the expiry of its token.
 	OpenAuthorizationPath = AuthorizationPath + "/open"
 )
+
+// balancerRetryHeader tells that a load balancer with affinity can move a start, and so its stream, to another gateway.
+const balancerRetryHeader = "Vodstore-Balancer-Retry"
 
 // IsAuthorization reports whether path is one of those of Authorize.
 func IsAuthorization(path string) bool {
@@ -57,6 +61,8 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 func (s *Server) routeStart(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time, isForwarded bool) (err error) {
 	if isForwarded && s.isFull() {
 		return forwarding.ErrDeclined
+	} else if request.Header.Get(balancerRetryHeader) != "" && s.isFull() {
+		return api.NewProblem(http.StatusMisdirectedRequest, "this gateway has no capacity for another stream: repeat the start on another one, or without the header %s", balancerRetryHeader)
 	}
 	var isRelayed bool
 	if condition := s.getCondition(claims.ID, maxSenderPollAge); !isForwarded && request.Method == http.MethodGet && condition != forwarding.MetadataUnreachable {
