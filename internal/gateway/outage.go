@@ -63,6 +63,7 @@ func (g *gateway) pollMarkers(ctx context.Context) {
 // addOutageHandling lets playback read its video without a majority, and makes every other request fail promptly.
 func (g *gateway) addOutageHandling(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		g.outage.readiness.CheckStarvation(request.Context())
 		ctx := kv.WithEarlyFailure(request.Context())
 		if isSafe := request.Method == http.MethodGet || request.Method == http.MethodHead; isSafe && isNeededForPlayback(request.URL.Path) {
 			ctx = kv.WithFallback(ctx, g.outage.fallback)

@@ -4,8 +4,10 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -111,13 +113,17 @@ func (l *Listener) takeExcessConnection() (excess net.Conn, hasRoom bool) {
 	return excess, hasRoom
 }
 
-// ShutDownConnections ends all connections in the background. On a starved process, a single goroutine
-// would be preempted after a few, and then wait behind the handlers that those have woken.
+// ShutDownConnections ends all connections. On a starved process, other goroutines wait behind all
+// handlers, and so does this one once it is preempted, so both are tried.
 func (l *Listener) ShutDownConnections() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for connection := range l.connections {
+	connections := slices.Collect(maps.Keys(l.connections))
+	l.mutex.Unlock()
+	for _, connection := range connections {
 		go shutDownConnection(connection)
+	}
+	for _, connection := range connections {
+		shutDownConnection(connection)
 	}
 }
 
@@ -127,6 +133,9 @@ func shutDownConnection(connection net.Conn) {
 		connection = encrypted.NetConn()
 	}
 	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) }) // It may have ended already.
+		// The connection may have ended already. A raw call keeps the processor.
+		_ = socket.Control(func(descriptor uintptr) {
+			_, _, _ = syscall.RawSyscall(syscall.SYS_SHUTDOWN, descriptor, syscall.SHUT_RDWR, 0)
+		})
 	}
 }

@@ -81,11 +81,12 @@ func (c Condition) isBetterThan(other Condition) bool {
 // Monitor is safe for concurrent use.
 type Monitor struct {
 	Config
-	isReady                     atomic.Bool
-	lateAt                      atomic.Pointer[time.Time] // when a probe was last overdue by maxPeerDelay
-	isStarved, isLastWakeupLate atomic.Bool
-	sleptAt                     atomic.Pointer[time.Time]         // when the present sleep of monitorWakeups began
-	extendSleep                 func(time.Duration) time.Duration // nil except in tests
+	isReady     atomic.Bool
+	lateAt      atomic.Pointer[time.Time] // when a probe was last overdue by maxPeerDelay
+	isStarved   atomic.Bool
+	progress    atomic.Pointer[progress]          // nil unless monitorWakeups runs
+	sleptAt     atomic.Pointer[time.Time]         // when the present sleep of monitorWakeups began
+	extendSleep func(time.Duration) time.Duration // nil except in tests
 
 	mutex                      sync.Mutex // guards the following fields, and orders the calls of OnChange
 	probedFault, reportedFault Fault
@@ -96,7 +97,7 @@ type Monitor struct {
 func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condition, error) {
 	maxDelay, isLate := maxPeerDelay, func() bool { return m.isWakeupOverdue(maxPeerDelay) || m.isLate() }
 	if request.IsStarved {
-		maxDelay, isLate = maxDelayForStarved, func() bool { return m.isWakeupOverdue(maxWakeupDelay) || m.isLastWakeupLate.Load() }
+		maxDelay, isLate = maxDelayForStarved, func() bool { return m.isWakeupOverdue(maxWakeupDelay) || m.isLastWakeupLate() }
 	}
 	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxDelay))
 	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge)}, nil

@@ -237,3 +237,15 @@ func TestStarvedGatewayIsUnreadyBesideBusyOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsFindStarvationWhileTheMonitorWaitsBehindThem(t *testing.T) {
+	runSite(t, 2, func(t *testing.T, s *site) {
+		s.setFaults(fault{throttlePeriod: time.Hour})
+		time.Sleep(2 * wakeupInterval)
+		for _, expected := range []Fault{"", FaultCPU} {
+			time.Sleep(time.Second)
+			s.monitors[0].CheckStarvation(t.Context())
+			s.requireResultsAfter(t, 0, expected, "")
+		}
+	})
+}
