@@ -64,3 +64,15 @@ func TestAssignmentLocatesBlocksAsTheManifestDoes(t *testing.T) {
 		require.Equal(t, window, returned)
 	}
 }
+
+func TestTruncatedListsAreRefused(t *testing.T) {
+	covered := video.NewObjectSet(video.ObjectRange{First: 10, Count: 50})
+	packed, err := packedCopies{{Node: 1, ID: 1 << 60, Range: covered.GetBounds(), Objects: covered}}.MarshalBinary()
+	require.NoError(t, err)
+	for length := 1; length < len(packed); length++ {
+		require.ErrorContains(t, new(packedCopies).UnmarshalBinary(packed[:length]), "truncated")
+	}
+	require.ErrorContains(t, new(packedLengths).UnmarshalBinary(make([]byte, 5)), "multiple of 4")
+	_, err = (&Assignment{BlockLengths: packedLengths{1}}).newLayout()
+	require.ErrorContains(t, err, "home_count=0")
+}
