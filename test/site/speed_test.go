@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -58,10 +59,20 @@ func (s *site) measureFirstCopy(target *site) (_ time.Duration, maxResidentMiB i
 	return time.Since(startedAt), command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10
 }
 
+func (s *site) getCPUSeconds() (seconds float64) {
+	for _, process := range s.Processes {
+		seconds += must(must(procfs.NewProc(process.PID)).Stat()).CPUTime()
+	}
+	return seconds
+}
+
 func TestSpeedOfSmallVideos(t *testing.T) {
 	primary, standby := startMeasuredSites(t)
 	uploadTime := primary.uploadMany("video-", *smallVideoCount, 128, generateBytes(16<<10))
+	primarySeconds, standbySeconds := primary.getCPUSeconds(), standby.getCPUSeconds()
 	copyTime, residentMiB := primary.measureFirstCopy(standby)
+	t.Logf("CPU time for each copy: %.1f ms on the primary, %.1f ms on the standby",
+		1000*(primary.getCPUSeconds()-primarySeconds)/float64(*smallVideoCount), 1000*(standby.getCPUSeconds()-standbySeconds)/float64(*smallVideoCount))
 	t.Logf("%d videos: uploaded at %.0f/s, copied at %.0f/s in %d MiB", *smallVideoCount, float64(*smallVideoCount)/uploadTime.Seconds(), float64(*smallVideoCount)/copyTime.Seconds(), residentMiB)
 }
 
