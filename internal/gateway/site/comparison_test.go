@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cli/standby"
 )
 
@@ -107,4 +108,34 @@ func TestTransfersResumeSoonAfterALongFailure(t *testing.T) {
 			require.Equal(t, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
 		}
 	})
+}
+
+// A snapshot without a takedown leaves no guard. One with a takedown must still supersede it.
+func TestDelayedFirstCopyUndoesNoTakedown(t *testing.T) {
+	for _, takedown := range []string{"withdraw", "hide", "delete"} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _ := startLibrary(t, 1)
+			ctx, ids := t.Context(), []string{"video-0"}
+			s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
+			applySnapshot := func() *api.SnapshotList {
+				target, err := s.standby.local.GetSite(ctx, false)
+				require.NoError(t, err)
+				list, err := s.primary.local.GetSnapshots(ctx, ids)
+				require.NoError(t, err)
+				list.Ticket = target.Ticket
+				_, err = s.standby.local.ApplySnapshots(ctx, list)
+				require.NoError(t, err)
+				return list
+			}
+			delayed := applySnapshot()
+			_, err := s.writeRandomly(s.primary, ids[0], takedown)
+			require.NoError(t, err)
+			applySnapshot()
+			sibling, err := s.standby.beginCopy(ctx, s.uploads[ids[0]][0])
+			require.NoError(t, err)
+			result, isCommitted, err := s.standby.applySnapshot(ctx, delayed, 0, sibling)
+			require.NoError(t, err)
+			require.True(t, result.IsSuperseded && !isCommitted, takedown)
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -109,8 +110,13 @@ func (s *Server) ApplySnapshots(writer http.ResponseWriter, request *http.Reques
 		return api.NewProblem(http.StatusBadRequest, "the list has %d snapshots, expected at most %d", len(list.Snapshots), api.MaxSnapshotCount)
 	}
 	results := make([]api.SnapshotResult, len(list.Snapshots))
+	firstCopies := s.findFirstCopies(request.Context(), &list)
 	var writes sync.WaitGroup
-	for index := range results {
+	for index, snapshot := range list.Snapshots {
+		if missing := firstCopies[snapshot.ID]; missing != nil {
+			results[index] = newSnapshotResult(snapshot.ID, catalog.MirrorResult{Missing: missing})
+			continue
+		}
 		writes.Go(func() {
 			var err error
 			if results[index], _, err = s.applySnapshot(request.Context(), &list, index, nil); err != nil {
@@ -120,6 +126,25 @@ func (s *Server) ApplySnapshots(writer http.ResponseWriter, request *http.Reques
 	}
 	writes.Wait()
 	return httpio.WriteJSON(writer, http.StatusOK, api.SnapshotResultList{Results: results})
+}
+
+// findFirstCopies returns, by ID, the versions of list that need only their transfer. Their snapshots have nothing
+// to apply and no takedown to guard, so one read for each shard replaces a transaction for each video.
+func (s *Server) findFirstCopies(ctx context.Context, list *api.SnapshotList) map[string]*video.Record {
+	unrestricted, missing := map[string]*video.Record{}, map[string]*video.Record{}
+	for _, snapshot := range list.Snapshots {
+		var source catalog.Snapshot
+		if !list.IsMerge && decodeChecked(snapshot.State, "snapshot", &source) == nil && source.IsUnrestricted() && source.ID == snapshot.ID && video.ValidateID(source.ID) == nil {
+			unrestricted[source.ID] = source.Current
+		}
+	}
+	stored, _ := s.catalog.GetSnapshots(ctx, slices.Collect(maps.Keys(unrestricted))) // applySnapshot reports the errors.
+	for _, local := range stored {
+		if len(local.Versions) == 0 {
+			missing[local.ID] = unrestricted[local.ID]
+		}
+	}
+	return missing
 }
 
 // applySnapshot also reports whether it has committed sibling, which may be nil.
@@ -133,10 +158,15 @@ func (s *Server) applySnapshot(ctx context.Context, list *api.SnapshotList, inde
 		return result, false, api.NewProblem(http.StatusBadRequest, "the snapshot is of video %.140q, expected %.140q", request.Source.ID, snapshot.ID)
 	}
 	applied, err := s.catalog.ApplySnapshot(ctx, request)
-	if result.IsChanged, result.IsSuperseded, result.Conflicts = applied.IsChanged, applied.IsSuperseded, applied.Conflicts; applied.Missing != nil {
+	return newSnapshotResult(snapshot.ID, applied), applied.IsCopyCommitted, err
+}
+
+func newSnapshotResult(id string, applied catalog.MirrorResult) api.SnapshotResult {
+	result := api.SnapshotResult{ID: id, IsChanged: applied.IsChanged, IsSuperseded: applied.IsSuperseded, Conflicts: applied.Conflicts}
+	if applied.Missing != nil {
 		result.MissingVersion, result.MissingBytes = applied.Missing.Version.String(), applied.Missing.FragmentBytes*video.DataFragments
 	}
-	return result, applied.IsCopyCommitted, err
+	return result
 }
 
 // GetStoredVersion implements GET /v1/mirror/videos/{id}. It reads in the class of downloads.

@@ -61,6 +61,12 @@ func (s *Snapshot) HasPurged(record *video.Record) bool {
 	return s.HasRemoved(record.Version) && slices.ContainsFunc(s.Versions, func(other SnapshotVersion) bool { return other.FirstCreatedAt.Equal(record.FirstCreatedAt) })
 }
 
+// IsUnrestricted reports whether the ID has had one version and has no takedown, so that no earlier snapshot permits more.
+func (s *Snapshot) IsUnrestricted() bool {
+	return s.Current != nil && s.Current.Availability.IsZero() && s.DeletionOrder == 0 && len(s.Removed) == 0 && s.DenyList.Sequence == 0 &&
+		len(s.Versions) == 1 && s.Versions[0].PatternOrder <= 1
+}
+
 // HasFileRules reports whether any file is public or hidden.
 func (s *Snapshot) HasFileRules() bool {
 	return len(s.DenyList.Entries) > 0 || slices.ContainsFunc(s.Versions, func(version SnapshotVersion) bool { return len(version.Patterns) > 0 })
