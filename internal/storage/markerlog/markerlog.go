@@ -35,6 +35,8 @@ type Log struct {
 	writtenSize atomic.Int64
 	// isLossRecorded means that an append since the last sync has written a damage marker, which replaces the size file's evidence.
 	isLossRecorded atomic.Bool
+	// isEntrySynced means that the file has been neither created nor replaced since the last fsync of its directory.
+	isEntrySynced atomic.Bool
 }
 
 // New returns the log of a data directory.
@@ -72,6 +74,8 @@ func (l *Log) writeLines(file *os.File, lines []byte, writtenAt int64) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
+	} else if info.Size() == 0 {
+		l.isEntrySynced.Store(false)
 	}
 	isTruncated := info.Size() < l.readSyncedPrefix().size
 	if isTruncated {
@@ -198,6 +202,7 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source io.Reader) e
 		if err := l.resetSyncedPrefix(); err != nil {
 			return err
 		}
+		l.isEntrySynced.Store(false)
 		if err := target.CloseAtomicallyReplace(); err != nil {
 			return err
 		}

@@ -91,7 +91,11 @@ func (l *Log) syncFile() error {
 		return err
 	}
 	defer file.Close()
-	if err := fsync.SyncPaths(l.path, filepath.Dir(l.path)); err != nil {
+	if err = file.Sync(); err == nil && !l.isEntrySynced.Swap(true) {
+		err = fsync.SyncPaths(filepath.Dir(l.path))
+	}
+	if err != nil {
+		l.isEntrySynced.Store(false)
 		return err
 	}
 	prefix := l.readSyncedPrefix()
