@@ -32,6 +32,8 @@ type upload struct {
 	encodedManifest []byte
 	hasIntent       atomic.Bool
 	sentObjectCount atomic.Int64
+	// cancelPrepared, unless nil, ends the writers that Prepare has opened.
+	cancelPrepared context.CancelFunc
 
 	targets       [video.TotalFragments]target
 	failureCounts map[video.NodeID]int
@@ -62,17 +64,9 @@ func (t target) isWritable() bool { return t.writer != nil && t.err == nil }
 func (u *upload) writeCopies(ctx context.Context) error {
 	u.startedAt = time.Now()
 	for ctx.Err() == nil {
-		var unassigned []uint8
-		isComplete := true
-		for fragment, target := range u.targets {
-			isComplete = isComplete && target.isDurable
-			if !target.isAssigned() {
-				unassigned = append(unassigned, uint8(fragment))
-			}
-		}
 		var err error
-		switch {
-		case isComplete:
+		switch unassigned := u.listUnassigned(); {
+		case !slices.ContainsFunc(u.targets[:], func(other target) bool { return !other.isDurable }):
 			return nil
 		case len(unassigned) > 0:
 			err = u.openWriters(ctx, unassigned)
@@ -85,6 +79,15 @@ func (u *upload) writeCopies(ctx context.Context) error {
 		u.releaseFailedTargets()
 	}
 	return ctx.Err()
+}
+
+func (u *upload) listUnassigned() (fragments []uint8) {
+	for fragment, target := range u.targets {
+		if !target.isAssigned() {
+			fragments = append(fragments, uint8(fragment))
+		}
+	}
+	return fragments
 }
 
 func (u *upload) releaseFailedTargets() {

@@ -102,12 +102,11 @@ func (u *Uploader) Upload(ctx context.Context, request Request, source io.Reader
 }
 
 func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*Result, error) {
-	upload := &upload{
-		Uploader:      u,
-		record:        video.Record{ID: request.ID, Version: video.NewVersion(), Size: size, Generation: 1, SourceName: video.SelectSourceName(request.ID, request.SourceName)},
-		backlogs:      map[video.NodeID]time.Duration{},
-		failureCounts: map[video.NodeID]int{},
+	upload := request.Prepared.take()
+	if upload == nil {
+		upload = u.newUpload(request.ID)
 	}
+	upload.record.Size, upload.record.SourceName = size, video.SelectSourceName(request.ID, request.SourceName)
 	err := upload.write(ctx, source, parse)
 	if checker, found := source.(integrityChecker); found && err == nil {
 		if err = checker.CheckIntegrity(); err != nil {
@@ -140,6 +139,9 @@ func (u *upload) write(ctx context.Context, source io.ReaderAt, parse func() (*m
 	go u.renewIntent(ctx, u.record.Reference(), cancel)
 
 	group, groupContext := errgroup.WithContext(ctx)
+	if u.cancelPrepared != nil {
+		context.AfterFunc(groupContext, u.cancelPrepared)
+	}
 	var sum [sha256.Size]byte
 	group.Go(func() (err error) {
 		sum, err = digest.Compute(groupContext, source, u.record.Size)

@@ -31,6 +31,8 @@ type Request struct {
 	BeforeCommit func(context.Context, video.Version, *manifest.Manifest) error
 	// Period is nil if the video keeps its own.
 	Period *video.Period
+	// Prepared, unless nil, is the result of Prepare for ID.
+	Prepared *Prepared
 	// ResolveTimeout, unless 0, replaces resolveTimeout for the commit.
 	ResolveTimeout time.Duration
 }

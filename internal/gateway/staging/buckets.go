@@ -87,6 +87,7 @@ func (s *Store) logBucket(kind operationKind, bucket *api.Bucket) error {
 		return err
 	}
 	defer s.scheduleCompaction(bucketDirectory)
+	defer s.recentBuckets.Delete(bucket.Name)
 	return s.appendToLog(bucketDirectory, nil, operation{Kind: kind, Object: &Object{Key: bucket.Name, Headers: map[string]string{bucketHeader: string(encoded)}}})
 }
 

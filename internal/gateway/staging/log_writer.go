@@ -26,6 +26,10 @@ const (
 	maxBatchDelay   = 100 * time.Millisecond
 	fullPackBytes   = 16 << 20
 	packObjectBytes = 1 << 20
+	// After minPacksBeforePreparing in a row, each opens the copies of the next. The last of those is wasted.
+	minPacksBeforePreparing = 4
+	// An older intent may have expired or been lost with the catalog.
+	maxPreparedAge = 2 * time.Second
 	// retryTimeout is how long a write outlasts an outage. Encoders do not repeat a request that has failed.
 	retryTimeout = 50 * time.Second
 )
@@ -34,7 +38,9 @@ const (
 type queuedWrite struct {
 	operations []operation
 	body       *body // nil without bytes
-	result     chan error
+	// assumedBucket, unless nil, was read before the request began. Its pack confirms it.
+	assumedBucket *api.Bucket
+	result        chan error
 }
 
 // writeQueue has the writes of one log that await their pack. Store.mutex guards its fields.
@@ -45,11 +51,12 @@ type writeQueue struct {
 
 // appendToLog returns once operations are durable. The writes that queue behind a pack form the next one, in order.
 func (s *Store) appendToLog(d directory, content *body, operations ...operation) error {
-	return <-s.enqueueWrite(d, content, operations...)
+	return <-s.enqueueWrite(d, &queuedWrite{operations: operations, body: content})
 }
 
-func (s *Store) enqueueWrite(d directory, content *body, operations ...operation) (result <-chan error) {
-	id, write := d.getLogID(), &queuedWrite{operations: operations, body: content, result: make(chan error, 1)}
+func (s *Store) enqueueWrite(d directory, write *queuedWrite) (result <-chan error) {
+	id := d.getLogID()
+	write.result = make(chan error, 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := s.queues[id]
@@ -69,9 +76,18 @@ func (s *Store) enqueueWrite(d directory, content *body, operations ...operation
 // drainQueue lets the clients of one pack join the next. Otherwise they would alternate with the waiting ones,
 // in twice as many packs. It waits for them no longer than the pack took.
 func (s *Store) drainQueue(id string, queue *writeQueue) {
-	for batch := s.takeBatch(id, queue, 0, 0); len(batch) > 0; {
-		startedAt := time.Now()
-		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, id, batch) })
+	var next *ingest.Prepared
+	defer func() { next.Discard(s.ctx) }()
+	for batch, packCount := s.takeBatch(id, queue, 0, 0), 1; len(batch) > 0; packCount++ {
+		startedAt, prepared := time.Now(), next
+		if packCount >= minPacksBeforePreparing {
+			next = s.uploader.Prepare(s.ctx, id, sumBodyBytes(batch))
+		}
+		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, id, batch, prepared) })
+		if prepared.Discard(s.ctx); time.Since(startedAt) > maxPreparedAge {
+			next.Discard(s.ctx)
+			next, packCount = nil, 0
+		}
 		s.mutex.Lock()
 		clientCount := len(batch) + len(queue.writes)
 		s.mutex.Unlock()
@@ -80,6 +96,15 @@ func (s *Store) drainQueue(id string, queue *writeQueue) {
 		}
 		batch = s.takeBatch(id, queue, clientCount, min(time.Since(startedAt), maxBatchDelay))
 	}
+}
+
+func sumBodyBytes(batch []*queuedWrite) (size int64) {
+	for _, write := range batch {
+		if write.body != nil {
+			size += write.body.size
+		}
+	}
+	return size
 }
 
 // takeBatch waits up to delay for expectedCount writes. It removes an empty queue.
@@ -114,7 +139,7 @@ func (s *Store) takeBatch(id string, queue *writeQueue, expectedCount int, delay
 func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := attempt()
-		if errors.Is(err, ingest.ErrUnconfirmed) || err != nil && service.ToProblem(err).Status != http.StatusServiceUnavailable {
+		if errors.Is(err, ingest.ErrUnconfirmed) || errors.Is(err, errRulesChanged) || err != nil && service.ToProblem(err).Status != http.StatusServiceUnavailable {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err
@@ -122,7 +147,7 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	return err
 }
 
-func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite) error {
+func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite, prepared *ingest.Prepared) error {
 	if err := s.Videos.Catalog.CheckUpgradeComplete(ctx); err != nil {
 		return err
 	}
@@ -140,7 +165,8 @@ func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite) 
 		return api.NewProblem(http.StatusRequestEntityTooLarge, "the list of the prefix's objects has %d bytes, expected at most %d", len(index), manifest.MaxObjectBytes)
 	}
 	size := source.setIndex(index)
-	result, err := s.uploader.Upload(ctx, ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout}, source, size, func(source io.ReaderAt) (*media.Asset, error) {
+	request := ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout, Prepared: prepared, BeforeCommit: s.startBucketCheck(ctx, batch)}
+	result, err := s.uploader.Upload(ctx, request, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		return media.OpenConcatenation(source, size, int64(len(index)), packObjectBytes), nil
 	})
 	if err != nil {

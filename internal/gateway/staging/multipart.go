@@ -40,7 +40,7 @@ func (s *Store) checkUpload(ctx context.Context, d directory, key, uploadID stri
 
 // PutPart returns once the part is durable.
 func (s *Store) PutPart(ctx context.Context, bucket, key, uploadID string, number int, content io.Reader) (*Object, error) {
-	d, received, err := s.receiveWrite(ctx, bucket, key, content)
+	d, received, err := s.receiveWrite(ctx, nil, bucket, key, content)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,8 @@ func (s *Store) BeginPut(bucket, key string) (finish func(context.Context, map[s
 }
 
 func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, headers map[string]string, content io.Reader) (object *Object, err error) {
-	d, received, err := s.receiveWrite(ctx, bucket, key, content)
+	assumed := s.assumeBucket(bucket, key)
+	d, received, err := s.receiveWrite(ctx, assumed, bucket, key, content)
 	if err != nil {
 		s.arrivals.remove(own, err)
 		return nil, err
@@ -41,13 +42,16 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 	if d.isSingleFile() {
 		return object, s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received) })
 	}
-	return object, s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(d, received, operation{Kind: putObject, Object: object}) })
+	write := &queuedWrite{operations: []operation{{Kind: putObject, Object: object}}, body: received, assumedBucket: assumed}
+	return object, s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(d, write) })
 }
 
-// receiveWrite checks the bucket's rules and quota before it reads content.
-func (s *Store) receiveWrite(ctx context.Context, bucketName, key string, content io.Reader) (d directory, _ *body, err error) {
-	var bucket *api.Bucket
-	if err = retryWhileUnavailable(ctx, func() (err error) { bucket, err = s.GetBucket(ctx, bucketName); return err }); err != nil {
+// receiveWrite checks the bucket's rules and quota before it reads content. It reads the bucket if that is nil.
+func (s *Store) receiveWrite(ctx context.Context, bucket *api.Bucket, bucketName, key string, content io.Reader) (d directory, _ *body, err error) {
+	if bucket == nil {
+		err = retryWhileUnavailable(ctx, func() (err error) { bucket, err = s.refreshBucket(ctx, bucketName); return err })
+	}
+	if err != nil {
 		return d, nil, err
 	} else if d, err = findWritableDirectory(bucket, key); err != nil {
 		return d, nil, err

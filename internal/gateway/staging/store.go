@@ -60,6 +60,8 @@ type Store struct {
 	arrivals  arrivals
 	usage     atomic.Pointer[usage]
 	packCount prometheus.Counter
+	// recentBuckets has a recentBucket for each name.
+	recentBuckets sync.Map
 
 	mutex sync.Mutex
 	// These are by log ID. Each queue has a goroutine, and each channel is closed at the end of a commit.
