@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
@@ -20,7 +21,10 @@ const (
 	maxScrubPassTime  = 30 * 24 * time.Hour
 	peakUtilization   = 0.8
 	peakRateFactor    = 0.4
-	offPeakRateFactor = 1.8
+	offPeakRateFactor = 1.85
+	// The scrub pauses while playback saturates the disks, for at most maxDailyScrubPause of each day of a pass. The
+	// rates above allow for that (journal/capacity-margins.md).
+	maxDailyScrubPause = 6 * time.Hour
 	// A node is busy above busyReadRate foreground reads per second, or above busyUtilization.
 	busyReadRate    = 5
 	busyUtilization = 0.01
@@ -74,6 +78,19 @@ type scrubPass struct {
 	pace   scrubPace
 	dueAt  time.Time
 	key    video.CopyKey // of the current copy
+	// pausedTime is the part of the time since startedAt in which saturation has paused the pass.
+	startedAt  time.Time
+	pausedTime time.Duration
+}
+
+// extendPause returns the time for which the pass must pause before it asks again, or 0.
+func (p *scrubPass) extendPause(utilization float64, now time.Time) time.Duration {
+	dayCount := 1 + now.Sub(p.startedAt)/(24*time.Hour)
+	if utilization <= model.SaturatedUtilization || p.pausedTime >= dayCount*maxDailyScrubPause {
+		return 0
+	}
+	p.pausedTime += scrubDeletionCheckInterval
+	return scrubDeletionCheckInterval
 }
 
 // waitUntilDue returns fragmentstore.ErrNotFound as soon as the store no longer has the current copy.
@@ -82,7 +99,11 @@ func (p *scrubPass) waitUntilDue() error {
 		if _, isStored := p.server.store.Locate(p.key); !isStored {
 			return fragmentstore.ErrNotFound
 		}
-		if delay := time.Until(p.dueAt); delay <= minScrubSleep || !wait.Sleep(p.ctx, min(delay, scrubDeletionCheckInterval)) {
+		delay := time.Until(p.dueAt)
+		if delay <= minScrubSleep {
+			delay = p.extendPause(p.queue.GetStatistics().Utilization, time.Now())
+		}
+		if delay == 0 || !wait.Sleep(p.ctx, min(delay, scrubDeletionCheckInterval)) {
 			return context.Cause(p.ctx)
 		}
 	}
@@ -119,13 +140,13 @@ func (s *server) scrubDisk(ctx context.Context, diskIndex int, current *atomic.P
 		keys = slices.Concat(keys[first:], keys[:first])
 	}
 	status := s.store.GetStatus()
-	pass := &scrubPass{server: s, pace: scrubPace{
+	pass := &scrubPass{server: s, startedAt: time.Now(), pace: scrubPace{
 		storedBytes:       float64(status.StoredBytes) * float64(len(keys)) / float64(max(1, status.CopyCount)),
 		maxBytesPerSecond: float64(s.config.ScrubRate), directoryCount: len(s.config.DataDir),
 	}}
-	startedAt, savedAt := time.Now(), time.Now()
+	savedAt := pass.startedAt
 	for index, key := range keys {
-		sleepUntil(ctx, startedAt.Add(minScrubPassTime/time.Duration(len(keys))*time.Duration(index)))
+		sleepUntil(ctx, pass.startedAt.Add(minScrubPassTime/time.Duration(len(keys))*time.Duration(index)))
 		if ctx.Err() != nil {
 			return
 		}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
@@ -36,4 +38,27 @@ func TestScrubClosesADeletedCopy(t *testing.T) {
 	require.NoError(t, target.store.Delete(t.Context(), []video.CopyKey{key}))
 	require.Eventually(t, func() bool { return !isCopyOpen(key) }, testTimeout, pollInterval, "the deleted copy %s is still open", key)
 	require.Zero(t, target.store.GetStatus().DamagedCount)
+}
+
+func TestScrubPausesAtSaturationAndStillEndsInThirtyDays(t *testing.T) {
+	const storedBytes = 10e12
+	statistics := diskqueue.Statistics{Model: model.Disk{Positioning: model.Service{Channels: 1, Shift: 0.0142}, SecondsPerByte: 1 / 196e6}, ForegroundRate: 30}
+	pass := &scrubPass{pace: scrubPace{storedBytes: storedBytes, maxBytesPerSecond: 8 << 20, directoryCount: 1}}
+	now := pass.startedAt
+	for scrubbedBytes := 0.0; scrubbedBytes < storedBytes; {
+		statistics.Utilization = 0.7
+		if now.Hour() < 12 {
+			statistics.Utilization = 0.97
+		}
+		delay := pass.extendPause(statistics.Utilization, now)
+		if expected := now.Hour() < 6; now.Hour() != 6 && expected != (delay > 0) {
+			t.Fatalf("pause is %v at %v, expected one only in the first 6 of the 12 saturated hours", delay, now)
+		}
+		if delay == 0 {
+			delay = pass.pace.computeDelay(statistics, maxSequentialBytes)
+			scrubbedBytes += maxSequentialBytes
+		}
+		now = now.Add(delay)
+	}
+	require.Less(t, now.Sub(pass.startedAt), maxScrubPassTime)
 }
