@@ -2,7 +2,11 @@
 # enter your own hardware, library and audience. It is too large to run as a benchmark.
 version: 1
 viewers: 350000
-cluster: {storage_cache_bytes: 4GB, flash_bytes: 650GB, cache_bytes: 24GB} # of each storage node, and of each gateway
+cluster:
+  fill: 0.625 # the share of the disks that fragments take; replicas get the rest
+  storage_cache_bytes: 4GB # of each storage node
+  flash_bytes: 650GB
+  cache_bytes: 24GB # of each gateway
 fleet:
   - servers: 1800
     channels: 1 # disks in each server

@@ -109,7 +109,7 @@ func TestForwardingTakesCPUTimeButNoFurtherGateways(t *testing.T) {
 func TestSizingAcceptsFortyMillionListedVideos(t *testing.T) {
 	result := sizeFile(t, "sizing", 0, "catalog: {ladder: null, bitrates: [{mbps: 5}], groups: [{videos: 40000000, zipf: 0.8, length: 8m}]}")
 	assert.EqualValues(t, 40e6, result.Videos)
-	assert.InEpsilon(t, 12e15*1.5*1.05/1800, result.StoredBytes, 1e-6)
+	assert.InEpsilon(t, 12e15*1.5/0.625/1.03/1800, result.StoredBytes, 1e-6)
 }
 
 func TestAdmissionReserveLowersCapacityButNotRebuildSpeed(t *testing.T) {
