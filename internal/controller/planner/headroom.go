@@ -20,8 +20,6 @@ const (
 	// Paused viewers who resume are a rise of the load that the reserve exists for, so this share of it
 	// counts as theirs. The rest covers the windows that they read again.
 	lentReserveShare = 0.75
-	// maxExitCreditFactor times the headroom bounds the credit for the exits of the next second.
-	maxExitCreditFactor = 4
 )
 
 // planAdmission sets the load that new streams may add, such that the admitted streams fit both now
@@ -87,8 +85,6 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	lastingHeadroom := max(0, clusterHeadroom-reserve)
 	// The averages of a new planner have few samples, and an admission on their error is irrevocable.
 	confidentHeadroom := lastingHeadroom * min(1, p.videos.age/rateTimeConstantSeconds)
-	// Starts also replace the viewers who leave before the next plan. That credit ends with the headroom, so it sustains no overload.
-	confidentHeadroom += min(p.totals.presentLoad*p.videos.viewers.computeExitRate(), maxExitCreditFactor*confidentHeadroom)
 	// Viewers also fall silent when a CDN begins to serve them, which only further starts can show.
 	probedUsage := pausedUsage * reserveFactor
 	if playingUsage < (1-lentReserveShare)*p.config.AdmissionReserve {

@@ -48,12 +48,6 @@ func (v *viewerProfile) getUsableBuffer() float64 {
 	return usableBufferFraction * v.BufferSeconds / (sum(v.RemainingCounts[:]) + 1)
 }
 
-// computeExitRate returns the fraction of the viewers that leaves or finishes in each second of the next minute.
-func (v *viewerProfile) computeExitRate() float64 {
-	const minuteClass = 8
-	return v.departureRate + sum(v.RemainingCounts[:minuteClass+1])/(sum(v.RemainingCounts[:])+1)/model.GetRemainingLimit(minuteClass)
-}
-
 // computeTolerableLoad returns the highest present load, over the capacity, that the admitted viewers
 // survive if no stream starts. Their load falls as they leave or reach their videos' ends, and each one's
 // rises by the factor growth as they disperse. While it exceeds the capacity, it drains their buffers.

@@ -31,15 +31,3 @@ func TestServersWithEqualDisksHaveEqualCapacities(t *testing.T) {
 	assert.InEpsilon(t, f.capacities[0], f.capacities[1], 1e-9)
 	assert.InEpsilon(t, 1/0.015+1/0.03, f.totalCapacity, 1e-9)
 }
-
-func TestExitRateCountsEarlyExitsAndTheEndsOfTheNextMinute(t *testing.T) {
-	profile := viewerProfile{departureRate: 0.002}
-	for range 1000 {
-		profile.AddRead(24, 7200)
-	}
-	assert.InDelta(t, 0.002, profile.computeExitRate(), 1e-6)
-	for second := range 1000 {
-		profile.AddRead(24, float64(second)/2) // These viewers finish within 500 s.
-	}
-	assert.InDelta(t, 0.002+0.5/500, profile.computeExitRate(), 1e-4)
-}
