@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -138,6 +139,13 @@ func (s *server) pinRanges(assignment *tierAssignment, cache assignableCache, ma
 	return uncached
 }
 
+// canPostponeFill reports whether the disks are saturated and only the end of the list is pending. That end changes
+// all the time, and has too few hits to repay its reads (journal/capacity-margins.md).
+func (a *tierAssignment) canPostponeFill(utilization float64) bool {
+	const maxPendingRatio = 0.05
+	return utilization > model.SaturatedUtilization && float64(a.pendingBytes.Load()) < maxPendingRatio*float64(a.residentBytes.Load())
+}
+
 // fillTier copies the assignment to the cache until ctx ends: at once when either is new, and again after
 // refillInterval, for the ranges that were deferred, damaged, or evicted for windows.
 func (s *server) fillTier(ctx context.Context, tier *cacheTier) {
@@ -158,6 +166,9 @@ func (s *server) fillTier(ctx context.Context, tier *cacheTier) {
 		filled, filledCache = assignment, cache
 		for _, uncached := range s.pinRanges(assignment, cache, maxBytes) {
 			if tier.assignment.Load() != assignment || tier.getCache() != cache || ctx.Err() != nil {
+				return
+			}
+			if assignment.canPostponeFill(s.queue.GetStatistics().Utilization) {
 				return
 			}
 			if err := s.copyToCache(ctx, cache, uncached); err != nil {
