@@ -15,10 +15,10 @@ import (
 
 // These describe a cluster near its capacity (journal/capacity-prediction.md).
 const (
-	// savedSeekFraction of the seek time is saved by seek order.
-	savedSeekFraction = 0.6
+	// savedSeekFraction of the seek time is saved by seek order. Traces show 0.1 with clips, and 0.3 in the library.
+	savedSeekFraction = 0.25
 	// usableFraction of the disk time is left by hedges, truncated windows, imbalance and a paused server.
-	usableFraction = 0.92
+	usableFraction = 0.95
 	// manifestOperations read a cold video's manifest.
 	manifestOperations = 1
 	leaveProbability   = 0.04

@@ -76,8 +76,8 @@ func TestSizingIsNearMeasuredCapacities(t *testing.T) {
 }
 
 // predictDefaultCapacity returns the viewers for each disk of a capacity scenario, with the memory of measuredViewers.
-func predictDefaultCapacity(t *testing.T, name string, measuredViewers float64) float64 {
-	s, err := scenario.Load("../../../scenarios/capacity-"+name+".yaml", fmt.Sprint("viewers_per_disk: ", measuredViewers))
+func predictDefaultCapacity(t *testing.T, name string, measuredViewers float64, overrides ...string) float64 {
+	s, err := scenario.Load("../../../scenarios/capacity-"+name+".yaml", append(overrides, fmt.Sprint("viewers_per_disk: ", measuredViewers))...)
 	require.NoError(t, err)
 	result, err := SizeCluster(s, 0, s.Cluster.AdmissionReserve)
 	require.NoError(t, err)
@@ -89,6 +89,8 @@ func TestSizingIsNearTheCapacitiesOfTheDefaultSettings(t *testing.T) {
 	for name, viewersPerDisk := range map[string]float64{"memory": 203, "zones": 235, "flash": 267, "no-history": 171} {
 		assert.InEpsilon(t, viewersPerDisk, predictDefaultCapacity(t, name, viewersPerDisk), 0.1, name)
 	}
+	// The trial's scaled files left its replicas only this fraction.
+	assert.InEpsilon(t, 150, predictDefaultCapacity(t, "clips", 150, "cluster: {extra_copy_fraction: 0.457}"), 0.1)
 }
 
 func TestCDNReducesDiskTimeButNotSpace(t *testing.T) {
