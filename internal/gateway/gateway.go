@@ -258,6 +258,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Admin:          &adminapi.Server{Node: process, Catalog: store, Nodes: g.registry, Fence: &g.fence, Reader: g.reader, Videos: g.videos},
 		AddRebuildGate: g.addRebuildGate, WaitForClock: g.waitForClock, ReadClock: g.readClock,
 	}
+	g.rest.Site = g.rest.NewSiteServer()
 	g.prepareOutages(limits.versions, registerer)
 	return g
 }

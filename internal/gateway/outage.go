@@ -106,6 +106,8 @@ func (g *gateway) readStaleRegistry(ctx context.Context) (isLoaded bool) {
 	var fence cluster.Fence
 	if isComplete := err == nil && control[schema.ReconcileKey] == nil && control[schema.ShardCountKey] != nil; !isComplete || control.DecodeValue(schema.FenceKey, &fence) != nil {
 		return false
+	} else if g.rest.Site.Refresh(ctx) != nil { // Playback needs the site's role, and this member may fail next.
+		return false
 	}
 	return g.nodeWatcher.LoadFirst(ctx, func(nodes []cluster.Node) bool {
 		hasStorage := slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Role == cluster.RoleStorage })

@@ -36,7 +36,6 @@ func (s *Server) NewHandler(ctx context.Context) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Site = s.newSiteServer()
 	s.Admin.ListSiteConditions = s.Site.ListConditions
 	go s.Site.Run(ctx)
 	apiMux := s.newAPIMux()

@@ -26,7 +26,7 @@ type Server struct {
 	Admin     *adminapi.Server
 	Secrets   *secrets.Store
 	Responder *httpio.Responder
-	// Site is set by NewHandler.
+	// Site is the result of NewSiteServer.
 	Site   *site.Server
 	Pauses *pause.Clock
 	// BodyMemoryBytes bounds the large JSON bodies of each operation.

@@ -23,7 +23,8 @@ var standbyPatterns = []string{
 // unauditedPatterns are sent several times a second. The change log has their effects.
 var unauditedPatterns = []string{"PUT /v1/mirror/progress", "POST /v1/mirror/snapshots"}
 
-func (s *Server) newSiteServer() *site.Server {
+// NewSiteServer returns the value for Site, which must be set before NewHandler.
+func (s *Server) NewSiteServer() *site.Server {
 	metrics := prometheus.WrapRegistererWithPrefix("vodstore_gateway_", s.Node.Metrics)
 	return &site.Server{Monitor: site.NewMonitor(s.Catalog, s.Node.Credentials.ClusterID, metrics), Videos: s.Videos, GetSigningKeys: func() signing.Keys { return s.Secrets.Load().SigningKeys }}
 }

@@ -200,6 +200,7 @@ func (m *Monitor) AddLeaseGate(next http.Handler) http.Handler {
 		if err != nil {
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
 			writer.Header().Set("Cache-Control", "no-store")
+			writer.Header().Set("Retry-After", "1")
 			api.NewProblem(http.StatusServiceUnavailable, "%s", err).Write(writer)
 			return
 		}
