@@ -43,7 +43,7 @@ func TestSlowGatewayPassesStartsToAPeer(t *testing.T) {
 		})
 	}
 	background.Go(func() {
-		// A gateway that stays overloaded passes no starts, so the throttling lasts 3 s at a time.
+		// A gateway that stays overloaded may refuse starts, so the throttling lasts 3 s at a time.
 		for index := 1; wait.Sleep(ctx, 30*time.Millisecond) && (index%30 > 0 || wait.Sleep(ctx, 2*time.Second)); index++ {
 			assert.NoError(t, h.Signal("gateway-0", syscall.SIGSTOP))
 			time.Sleep(70 * time.Millisecond)

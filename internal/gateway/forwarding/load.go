@@ -32,6 +32,8 @@ const (
 	returnTime                        = 200 * time.Second
 	// From overloadDelay, the several wake-ups of each request make starts late.
 	overloadDelay = 100 * time.Millisecond
+	// minOverloadTime lets streams move, and a balancer react. The time is counted up to maxOverloadTime.
+	minOverloadTime, maxOverloadTime = 2 * time.Second, 6 * time.Second
 )
 
 // loadReport accompanies every forwarded request and its response.
@@ -39,7 +41,7 @@ type loadReport struct {
 	delay time.Duration
 	// Streams with a rank below minRank are left to their successors.
 	minRank uint8
-	// isFull means that the gateway's own admission limit allows no start.
+	// isFull means that the gateway is overloaded, or that its own admission limit allows no start.
 	isFull bool
 }
 
@@ -62,7 +64,7 @@ type ownLoad struct {
 	header []string
 	// lacksAffinity means that a stream's requests reach any gateway, so that its owner can be any too.
 	lacksAffinity bool
-	// overloadTime is how long the delay has exceeded overloadDelay.
+	// overloadTime rises while the delay exceeds overloadDelay, and otherwise falls at half of that rate.
 	overloadTime time.Duration
 }
 
@@ -94,11 +96,14 @@ func (m *loadMonitor) addSample(sample loadSample, getPeerDelay func() time.Dura
 	} else {
 		m.offloadedShare = max(0, m.offloadedShare-seconds/returnTime.Seconds())
 	}
-	report := loadReport{time.Duration(m.delaySeconds * float64(time.Second)), uint8(math.Round(m.offloadedShare * math.MaxUint8)), sample.isFull}
-	own := &ownLoad{loadReport: report, header: []string{report.format()}, lacksAffinity: m.exchangeRate >= max(maxAffinityRate, maxAffinityShare*m.requestRate)}
-	if report.delay > overloadDelay {
-		own.overloadTime = m.current.Load().overloadTime + min(sample.elapsed, time.Second)
+	own := &ownLoad{lacksAffinity: m.exchangeRate >= max(maxAffinityRate, maxAffinityShare*m.requestRate), overloadTime: m.current.Load().overloadTime}
+	if own.delay = time.Duration(m.delaySeconds * float64(time.Second)); lastingDelay > minOffloadDelay && own.delay > overloadDelay {
+		own.overloadTime = min(own.overloadTime+min(sample.elapsed, time.Second), maxOverloadTime)
+	} else if own.delay <= overloadDelay {
+		own.overloadTime = max(own.overloadTime-sample.elapsed/2, 0)
 	}
+	own.minRank, own.isFull = uint8(math.Round(m.offloadedShare*math.MaxUint8)), sample.isFull || own.overloadTime >= minOverloadTime
+	own.header = []string{own.format()}
 	m.current.Store(own)
 }
 

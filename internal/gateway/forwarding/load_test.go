@@ -132,13 +132,13 @@ func TestStartGoesToAPeerWithMoreCPUTime(t *testing.T) {
 		rates              traffic
 		isRelayed          bool
 	}{
-		"busier":                    {delay: 10 * ms, peerDelay: ms, rates: withoutAffinity, isRelayed: true},
-		"full":                      {peerDelay: 10 * ms, isFull: true, rates: withoutAffinity, isRelayed: true},
-		"nearly idle":               {delay: ms, rates: withoutAffinity},
-		"as busy":                   {delay: 10 * ms, peerDelay: 8 * ms, rates: withoutAffinity},
-		"full peer":                 {delay: 10 * ms, isFull: true, isPeerFull: true, rates: withoutAffinity},
-		"sticky viewers":            {delay: 10 * ms, isFull: true, rates: withAffinity},
-		"overloaded by its viewers": {delay: 200 * ms, isFull: true, rates: withoutAffinity},
+		"busier":                  {delay: 10 * ms, peerDelay: ms, rates: withoutAffinity, isRelayed: true},
+		"full":                    {peerDelay: 10 * ms, isFull: true, rates: withoutAffinity, isRelayed: true},
+		"nearly idle":             {delay: ms, rates: withoutAffinity},
+		"as busy":                 {delay: 10 * ms, peerDelay: 8 * ms, rates: withoutAffinity},
+		"full peer":               {delay: 10 * ms, isFull: true, isPeerFull: true, rates: withoutAffinity},
+		"sticky viewers":          {delay: 10 * ms, isFull: true, rates: withAffinity},
+		"peer without spare time": {delay: 200 * ms, peerDelay: 50 * ms, isFull: true, rates: withoutAffinity},
 	} {
 		t.Run(name, func(t *testing.T) {
 			gateways, _ := startGateways(t, 2)
@@ -153,6 +153,29 @@ func TestStartGoesToAPeerWithMoreCPUTime(t *testing.T) {
 			require.Equal(t, test.isRelayed, gateways[0].selectStarter() != nil)
 		})
 	}
+}
+
+func TestTierIsOverloadedOnlyIfManyGatewaysStayOverloaded(t *testing.T) {
+	gateways, _ := startGateways(t, 6)
+	overload := func(gateway *testGateway, duration time.Duration) {
+		gateway.runWithDelay(duration, 300*time.Millisecond, 0, withoutAffinity)
+		exchangeReports(gateways)
+	}
+	for _, gateway := range gateways {
+		gateway.runWithDelay(time.Minute, 0, 0, withoutAffinity)
+	}
+	overload(gateways[0], time.Minute)
+	require.False(t, gateways[0].IsTierOverloaded(), "one of six")
+	overload(gateways[1], time.Second)
+	require.False(t, gateways[0].IsTierOverloaded(), "the second has been late only briefly")
+	for range 4 {
+		gateways[1].runWithDelay(time.Second, 0, 0, withoutAffinity)
+		overload(gateways[1], time.Second)
+	}
+	require.True(t, gateways[0].IsTierOverloaded(), "short overloads add up")
+	require.False(t, gateways[2].IsTierOverloaded(), "a gateway with spare time admits its share")
+	gateways[0].runWithDelay(3*maxOverloadTime, 0, 0, withoutAffinity)
+	require.False(t, gateways[0].IsTierOverloaded())
 }
 
 func TestPeersRefusalIsFinalAndItsFailureIsNot(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 const (
 	minStartDelay = 2 * time.Millisecond
 	startFactor   = 2
-	// maxOverloadTime lets the gateway's streams move, and a balancer react.
-	maxOverloadTime = 5 * time.Second
+	// Up to maxOverloadedShare of the gateways may be overloaded. Their refusals would hardly lower their load, and they become unready.
+	maxOverloadedShare = 0.2
 )
 
 // RefusalError is the owner's final answer to a forwarded start. Repeating the start on the
@@ -41,18 +41,32 @@ func (f *Forwarder) RelayStart(writer http.ResponseWriter, request *http.Request
 	return err == nil, nil
 }
 
+// IsTierOverloaded reports whether this gateway and many others are overloaded although they have offloaded what they can.
+// The balancer then sends them too much, and would do so with the requests of a stream that any other gateway starts.
+func (f *Forwarder) IsTierOverloaded() bool {
+	if own := f.load.current.Load(); !own.lacksAffinity || own.overloadTime < minOverloadTime {
+		return false
+	}
+	peers, overloadedCount := *f.peers.Load(), 1
+	for _, candidate := range peers {
+		if report, isCurrent := candidate.getLoad(); !isCurrent || report.isFull && report.delay > minOffloadDelay {
+			overloadedCount++
+		}
+	}
+	return float64(overloadedCount) > maxOverloadedShare*float64(len(peers)+1)
+}
+
 // selectStarter returns the better of two random peers that qualify, or nil.
 //
-// Behind a balancer with affinity, the stream's requests would still come here. And if even forwarding
-// overloads this gateway, only its refusals limit the viewers who wait for it.
+// Behind a balancer with affinity, the stream's requests would still come here.
 func (f *Forwarder) selectStarter() (starter *peer) {
 	own := f.load.current.Load()
-	if !own.lacksAffinity || !own.isFull && own.delay < minStartDelay || own.overloadTime > maxOverloadTime {
+	if !own.lacksAffinity || !own.isFull && own.delay < minStartDelay {
 		return nil
 	}
-	maxDelay := own.delay / startFactor
-	if own.isFull {
-		maxDelay = max(maxDelay, minOffloadDelay)
+	maxDelay := minOffloadDelay // A peer beyond it has no CPU time to spare.
+	if !own.isFull {
+		maxDelay = min(maxDelay, own.delay/startFactor)
 	}
 	var candidates []*peer
 	for _, candidate := range *f.peers.Load() {

@@ -63,6 +63,8 @@ func (s *Server) routeStart(writer http.ResponseWriter, request *http.Request, c
 		return forwarding.ErrDeclined
 	} else if request.Header.Get(balancerRetryHeader) != "" && s.isFull() {
 		return api.NewProblem(http.StatusMisdirectedRequest, "this gateway has no capacity for another stream: repeat the start on another one, or without the header %s", balancerRetryHeader)
+	} else if s.Policy.Admission && request.Method == http.MethodGet && !isForwarded && s.Forwarder.IsTierOverloaded() {
+		return s.refuseStart(writer.Header(), claims.ID, api.ResourceGatewayCPU)
 	}
 	var isRelayed bool
 	if condition := s.getCondition(claims.ID, maxSenderPollAge); !isForwarded && request.Method == http.MethodGet && condition != forwarding.MetadataUnreachable {
