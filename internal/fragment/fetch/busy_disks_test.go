@@ -42,7 +42,11 @@ func (busyDiskNode) GetFeedback() selection.Feedback {
 
 // newWindowFixture returns a fixture whose first object has been read, and the index of a node that holds the window.
 func newWindowFixture(t *testing.T) (f *fixture, holderIndex int) {
-	f = newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, slices.Repeat([]int{1000}, 12)...)
+	return newWindowFixtureWithPolicy(t, "full")
+}
+
+func newWindowFixtureWithPolicy(t *testing.T, policyName string) (f *fixture, holderIndex int) {
+	f = newFixture(t, fetch.Config{Policy: parsePolicy(t, policyName)}, slices.Repeat([]int{1000}, 12)...)
 	for index, node := range f.nodes {
 		node.proxy = transporttest.StartProxy(t, transporttest.StartServer(t, f.credentials, busyDiskNode{node}))
 		f.reader.AddNodes([]cluster.Node{{Role: cluster.RoleStorage, ID: video.NodeID(index + 1), Address: node.proxy.Address}})
@@ -81,6 +85,40 @@ func TestOverdueBlockIsNotDecodedFromBusyNodes(t *testing.T) {
 	})
 	_, err := f.reader.ReadBlock(ctx, f.placement, f.layout, 1, uint8(holderIndex), fetch.Priority{Deadline: time.Now().Add(-time.Minute)})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestOverdueRequestIsNotRepeatedOnNodesWithALongerBacklog(t *testing.T) {
+	t.Parallel()
+	const maxTrialCount = 3 // On a slow machine a node may seem paused in one trial.
+	for range maxTrialCount {
+		if countOverdueReplacements(t) == 0 {
+			return
+		}
+	}
+	t.Fatalf("each of %d overdue reads has replaced requests", maxTrialCount)
+}
+
+// countOverdueReplacements reads from nodes that have a backlog of 50 s and complete nothing.
+func countOverdueReplacements(t *testing.T) float64 {
+	f, _ := newWindowFixtureWithPolicy(t, "full,no-hedging")
+	for _, node := range f.nodes {
+		node.hiccup.Store(true)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	defer cancel()
+	// The reports of cancelled reads keep the nodes from seeming paused.
+	cancelledContext, cancelReads := context.WithCancel(ctx)
+	cancelReads()
+	reports.Go(func() {
+		wait.Repeat(ctx, 10*time.Millisecond, func() {
+			_, _ = f.reader.ReadObject(cancelledContext, f.placement, f.layout, 2, fetch.Priority{Deadline: getDistantDeadline()})
+		})
+	})
+	_, err := f.reader.ReadObject(ctx, f.placement, f.layout, 1, fetch.Priority{Deadline: time.Now().Add(-time.Minute)})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	return f.getCounter(t, "replacement_reads")
 }
 
 func TestRequestsToAStalledDiskAreReplacedOnBusyNodes(t *testing.T) {

@@ -18,7 +18,8 @@ const (
 // Hedges have a budget, so they cannot serve all viewers of a hung disk. A foreground request is replaced
 // after stuckTimeout if a spare copy can stand in, whose backlog is 1/spareBacklogDivisor of the time waited.
 // Requests to busier nodes would add to an overload, so they wait until the read has missed its deadline by
-// maxOverdueTime, and even then replace a request only one for one. A request to a stalled disk is always replaced.
+// maxOverdueTime. Even then they replace a request only one for one, and not behind a backlog longer than the
+// time waited. A request to a stalled disk is always replaced.
 const (
 	stuckTimeout        = 2 * time.Second
 	spareBacklogDivisor = 4
@@ -30,12 +31,14 @@ func (o *operation) markStuckAttempts(priority selection.ReadPriority, now time.
 	if o.read.Background || now.Sub(o.startedAt) < stuckTimeout {
 		return
 	}
-	isOverdue, spareCount := priority.Slack <= -maxOverdueTime, o.countSpareFragments(now)
+	waited := now.Sub(o.startedAt)
+	spareCount := o.countSpareFragments(now, waited/spareBacklogDivisor)
+	acceptsBusyNodes := priority.Slack <= -maxOverdueTime && o.countSpareFragments(now, waited) > 0
 	for _, attempt := range o.attempts {
 		if attempt.state != pending || attempt.isStuck || now.Sub(attempt.startedAt) < stuckTimeout {
 			continue
 		}
-		requiredCount, isReplaceable := 1, isOverdue || spareCount > 0
+		requiredCount, isReplaceable := 1, acceptsBusyNodes || spareCount > 0
 		if o.healthyOnly || attempt.copy.IsReplica() {
 			requiredCount = video.DataFragments // Only decoding replaces it.
 			isReplaceable = spareCount >= requiredCount && !isUsualDelay(attempt.peer.GetState(), now.Sub(attempt.startedAt))
@@ -71,12 +74,12 @@ func isUsualDelay(server selection.Server, delay time.Duration) bool {
 	return server.ResponseTime > delay/spareBacklogDivisor
 }
 
-// countSpareFragments returns how many missing fragments have an unrequested spare copy.
-func (o *operation) countSpareFragments(now time.Time) int {
+// countSpareFragments returns how many missing fragments have an unrequested copy with at most maxBacklog.
+func (o *operation) countSpareFragments(now time.Time, maxBacklog time.Duration) int {
 	var spare selection.FragmentSet
 	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, selection.AllFragments&^o.getProgress().received)
 	for _, candidate := range o.listCandidates(selection.Healthy, now) {
-		if candidate.Backlog <= now.Sub(o.startedAt).Seconds()/spareBacklogDivisor {
+		if candidate.Backlog <= maxBacklog.Seconds() {
 			spare.Add(candidate.Copy.Fragment)
 		}
 	}
