@@ -1,9 +1,9 @@
 # Adaptive players keep 13 hard disks at the admission limit, with one server paused. Every read then takes half as long again.
 extends: hard-disk-ladder.yaml
-viewers_per_disk: 75 # below the limit, which the arrivals then reach
+viewers_per_disk: 90
 metadata_byte_scale: 0.001
 wait_for_replicas: false
-duration: 8m
+duration: 7m
 cluster: {memory_per_viewer: 24MB}
 fleet:
   - {servers: 13, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
@@ -25,6 +25,6 @@ faults:
   - {name: slow, at: 150s, duration: 3m, action: slow, target: storage, count: 12, factor: 1.5}
 windows:
   - {name: full, at: 1m, duration: 90s}
-  - {name: restored, at: 450s}
+  - {name: restored, at: 390s}
 limits: {admitted_only: true, stall_ratio: 0.01}
 efficiency_window: full
