@@ -100,6 +100,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [trash](trash.md): The trash, and the state machine of a video.
 - [export](export.md): Plain files in S3.
 - [s3-endpoint](s3-endpoint.md): Staged objects, commits and the protocol library.
+- [s3-write-speed](s3-write-speed.md): What each change gains for S3 writes.
 
 ## Media
 
@@ -159,11 +160,13 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [checking-the-growth-round](checking-the-growth-round.md): The check of the trash, availability, the change log and the S3 endpoint.
 - [model-test](model-test.md): A model-based test of recovery, and what it found.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
+- [checking-the-final-code](checking-the-final-code.md): Faults aimed at delegated reads, passed load and old catalog disks, and the final runs.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
 - [hard-disk-results](hard-disk-results.md): What the runs on emulated disks, capped disks and 1,800 servers found.
 - [library-results](library-results.md): Every trial behind the capacities of the library scenarios.
 - [capacity-baselines](capacity-baselines.md): Capacity with the default settings, and what limits it.
 - [disk-time-at-the-limit](disk-time-at-the-limit.md): Where a disk's time goes at the admission limit.
+- [capacity-margins](capacity-margins.md): Background work at the admission limit, and the final trials.
 - [adaptive-players](adaptive-players.md): Players that choose their rung, calibrated against real ones.
 - [byte-path-baseline](byte-path-baseline.md): Replicas and fragments at their real size, against an nginx proxy.
 - [peak-on-machines](peak-on-machines.md): The peak with default settings on 225 and 1,800 servers.
