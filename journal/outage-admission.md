@@ -78,7 +78,7 @@ Departures at up to twice the usual rate count as exits. Simulated at the admiss
 | 60% | 120 s | 150 s | **5.6%** |
 | All | 120 s | 150 s | **6.0%** |
 
-**Not built:** a reserve for all departures above a 15-minute average. An audience that leaves during an episode's credits sends the same requests, is far more common, and would be refused the next episode.
+[A later rule](gradual-pauses.md) covers these. **Not built:** a reserve for all departures above a 15-minute average. An audience that leaves during an episode's credits sends the same requests, is far more common, and would be refused the next episode.
 
 ## A CDN loses its cache
 
@@ -89,7 +89,7 @@ The disks still read the catalog 1.4 times. The probable cause is that neighbors
 
 ## Results
 
-Up to seven trials shared 8 cores. The scenarios are the lighter forms of the next section, and earlier commits of the starved gateway [failed](readiness.md#a-starved-gateway).
+[slow-recovery.md](slow-recovery.md) has later results. Up to seven trials shared 8 cores. The scenarios are the lighter forms of the next section, and earlier commits of the starved gateway [failed](readiness.md#a-starved-gateway).
 
 | Failure (`outage-*.yaml`) | Target | Result | Seeds passed | Commits |
 | --- | --- | --- | --- | --- |

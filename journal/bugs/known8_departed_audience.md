@@ -18,3 +18,13 @@ The others keep their capacity, at the mean load of 20 s before the departures. 
 
 **What failed.** Without that evidence, an audience that leaves and one that pauses send the same requests. Whatever is admitted after the first is admitted after the second, and stalls when it resumes.
 Serving newcomers last was not built, because P4 covers them too.
+
+**The conflict in numbers.** Simulated with shared connections, on seeds 1 to 3:
+
+| A silent audience keeps its capacity for | It has left: refusals from 30 s on | It has paused for 110 s: stall ratio of the run |
+| --- | --- | --- |
+| **5 minutes** | 153, 159, 99 | 0, 0.01, 0% |
+| 60 s | 108, 125, 83 | 0.04, 0.09, 0% |
+| 20 s | 0, 0, 0 | 0.81, 0.51, 0.06% |
+
+The last row stays under P4's 1% only narrowly, without a paused server and with a next audience that has had 80 s to arrive. A [slower pause](../gradual-pauses.md) of 150 s without any reserve stalled for 6 to 10%.

@@ -16,3 +16,13 @@ Only a reserve for four failures would, which here is at least 46% of these view
 **Cost** None.
 
 **What failed** Reserves up to 0.35 change nothing in the test, whose initial viewers do not pass admission.
+
+**The conflict in numbers.** Simulated stall ratios on seeds 1 to 3. Only a load of under half of the present one prevents the stalls, and equal servers have none.
+
+| Load | Stall ratio |
+| --- | --- |
+| 0.65, as in the test | 18.5, 4.2, 10.5% |
+| 0.5 | 10.8, 0, 0% |
+| 0.4 | 4.4, 0, 0% |
+| 0.3 | 0, 0, 0 |
+| 0.65, on equal servers | 0, 0, 0 |

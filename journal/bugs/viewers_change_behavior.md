@@ -34,3 +34,11 @@ A lower priority for streams above their admitted cost was not built, because he
 | --- | --- | --- |
 | `hard-disk-kill-four` with 102 viewers for each disk, now 82 | Passes without a reserve. The default reserve refuses 473 of 782 starts, and nobody stalls. | `hard-disk-kill-four-no-reserve.yaml` |
 | `crowd-gateway-restart` with caches of 280 kB, now 7 MB | 2,176 of 2,190 starts after the first 20 s are refused, and 2,154 without a reserve. Nobody stalls. | `TestCrowdWithSmallCachesIsAdmittedThroughGatewayRestart`, an expected failure of `needless_refusals` |
+
+**Ten times the seeks**, simulated on seeds 1 to 3. A [gradual mass pause](../gradual-pauses.md) is covered.
+
+| Reserve | Mean viewers | Stall ratio |
+| --- | --- | --- |
+| **0.2** | 213, 232, 231 | 7.8, 9.3, 9.6% |
+| 0.35 | 184, 206, 211 | 1.1, 3.4, 4.4% |
+| 0.5 | 146, 168, 175 | 0.02, 0.01, 0.03% |
