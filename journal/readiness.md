@@ -57,3 +57,11 @@ A gateway that ran for 20 ms of every 2 s finished none of its requests, and eac
 | 9490c13f | 0.87, 2.00 | 2.4 |
 | 78fd09d2 | 0.90, 2.10, 1.57, 2.20 | 3.2 |
 | With a `livenessInterval` of 500 ms, not adopted | 0.76, 1.92, 1.24, 1.29, 1.50, 2.11 | 2.4 |
+
+The interval is now 500 ms, and a slow owner [leaves its streams to others](unequal-gateways.md). That phase then had a p99 of 0.78 s and a longest request of 1.6 s, and all phases passed, in one run.
+
+## The monitor waited behind the requests
+
+In `gateway-isolation.yaml`, a gateway that ran for 20 ms of every second took about 5 s to close its port, and 377 requests waited for their timeout. Each slice finished fewer requests than had arrived, and the monitor's goroutine was in the same queue.
+Now every request checks for a late wake-up, the first one counts for up to 750 ms, and the goroutine that finds the starvation shuts the connections down itself.
+The port closed after 2 s, 171 requests timed out, and 20 viewers stalled instead of 53. That run's host was overloaded, with a scheduling lag p99 of 53 ms.
