@@ -45,6 +45,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [shedding](shedding.md): Holding the reserve in bitrate.
 - [warm-standby](warm-standby.md): A standby that repeats the leader's planning.
 - [outage-admission](outage-admission.md): The admission limit, a restart of everything, and an audience that leaves.
+- [gradual-pauses](gradual-pauses.md): Keeping the capacity of viewers who pause gradually.
+- [slow-recovery](slow-recovery.md): Recovery after a power loss, a lost CDN cache and a doubled fleet.
 - [control-plane](control-plane.md): Planning from a sample of the unpopular videos.
 
 ## Durability and repair
