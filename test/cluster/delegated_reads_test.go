@@ -1,7 +1,10 @@
 package cluster_test
 
 import (
+	"archive/tar"
 	"bytes"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -82,6 +86,27 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		})
 		require.Equal(t, 1, increase["cache_misses_total"])
 		require.Zero(t, increase["forwarded_bytes_total"])
+	})
+
+	owner.runForwardingCheck(t, "the owner relays only a package's small audio segments", func(t require.TestingT) {
+		const playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXTINF:4,\n1.ts\n#EXT-X-ENDLIST\n"
+		files := fstest.MapFS{
+			"master.m3u8":      {Data: []byte("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"audio/index.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nvideo/index.m3u8\n")},
+			"video/index.m3u8": {Data: []byte(playlist)}, "video/0.ts": {Data: generateContent(6, 70_000)}, "video/1.ts": {Data: generateContent(7, 900_000)},
+			"audio/index.m3u8": {Data: []byte(playlist)}, "audio/0.ts": {Data: generateContent(8, 64_000)}, "audio/1.ts": {Data: generateContent(9, 200_000)},
+		}
+		var archive bytes.Buffer
+		writer := tar.NewWriter(&archive)
+		require.NoError(t, errors.Join(writer.AddFS(files), writer.Close()))
+		record := decodeBody[api.Video](t, owner.send(t, http.MethodPut, "/v1/videos/ladder-"+rand.Text(), archive.Bytes()).requireStatus(t, http.StatusCreated))
+		prefix := strings.TrimSuffix(owner.startStream(t, record)[0], "video/0.ts")
+		increase := measureIncrease(t, func() {
+			for index, name := range []string{"video/0.ts", "audio/0.ts", "video/1.ts", "audio/1.ts"} {
+				require.True(t, bytes.Equal(files[name].Data, selectSender(index).get(t, prefix+name).body), name)
+			}
+		})
+		require.Equal(t, 64_000, increase["forwarded_bytes_total"])
+		require.Equal(t, 1_170_000, increase["delegated_bytes_total"])
 	})
 
 	file := filepath.Join(t.TempDir(), "clip.mp4")
