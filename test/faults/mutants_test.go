@@ -99,12 +99,12 @@ var mutants = []mutant{
 		clusterArguments: []string{"-saturate", "-clients", "400", "-client-pause", "30ms"}, clusterOutput: "write backlog",
 	},
 	{
-		name: "no-file-fsync", file: "internal/storage/fragmentstore/writer.go",
+		name: "no-file-fsync", file: "internal/storage/fragmentstore/commit.go",
 		original: "w.callDisk(w.syncFile)", replacement: "error(nil)",
 		testPackage: "./internal/storage/fragmentstore", testName: "TestCrashAtEveryStep", clusterOutput: "unsynced copy",
 	},
 	{
-		name: "no-directory-fsync", file: "internal/storage/fragmentstore/writer.go",
+		name: "no-directory-fsync", file: "internal/storage/fragmentstore/commit.go",
 		original: "w.callDisk(w.disk.syncDirectory)", replacement: "error(nil)",
 		testPackage: "./internal/storage/fragmentstore", testName: "TestCrashAtEveryStep",
 	},
