@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 const fileName = "markers.log"
@@ -37,6 +38,7 @@ type Log struct {
 	isLossRecorded atomic.Bool
 	// isEntrySynced means that the file has been neither created nor replaced since the last fsync of its directory.
 	isEntrySynced atomic.Bool
+	syncDirectory func() error
 }
 
 // New returns the log of a data directory.
@@ -44,6 +46,7 @@ func New(directory string) *Log {
 	log := &Log{
 		path: filepath.Join(directory, fileName), sizePath: filepath.Join(directory, sizeFileName),
 		writeLock: semaphore.NewWeighted(1), syncLock: semaphore.NewWeighted(1),
+		syncDirectory: func() error { return fsync.SyncPaths(directory) },
 	}
 	log.unsynced.Store(&SyncGroup{})
 	return log

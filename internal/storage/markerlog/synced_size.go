@@ -92,7 +92,7 @@ func (l *Log) syncFile() error {
 	}
 	defer file.Close()
 	if err = file.Sync(); err == nil && !l.isEntrySynced.Swap(true) {
-		err = fsync.SyncPaths(filepath.Dir(l.path))
+		err = l.syncDirectory()
 	}
 	if err != nil {
 		l.isEntrySynced.Store(false)
