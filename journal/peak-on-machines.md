@@ -96,3 +96,50 @@ All three runs on many machines failed at their slowest gateways. One machine ca
 
 1. At an eighth of the size: do the changed gateways pass every window on unequal VMs? A failure there costs a tenth of one at full size.
 2. At full size: does every window of `library-full-peak.yaml` pass, and do the fixes of the first attempt hold?
+
+Two things changed besides the product, and neither run separates their effects from [the gateways' change](unequal-gateways.md):
+
+- **The balancer.** The generators now select the less busy of two random gateways, as Envoy does by default. On one machine, the old gateways failed with it, and the new ones failed without it under heavy steal time.
+- **The machines.** At full size, gateways have 8 cores instead of 6, and the hosts took far less of their time.
+
+## 225 servers: passed
+
+62 VMs with 197 cores ran `library-peak-eighth.yaml` once, with `33346275` before it was rebased. All windows passed with a p99 start of 0.29 to 0.34 s, up to 43,968 viewers, or 195.4 for each disk.
+None of 79,942 starts was refused, nobody stalled, and all 4.8 million segments were correct. Gateways passed a tenth of the starts to others. The replicas took 45% of the library's stored bytes, where 55% are free, and passed their audit.
+
+## 1,800 servers: passed, with 13 refusals
+
+227 VMs with 1,576 cores ran `library-full-peak.yaml` once: 80 storage machines and 40 generators of 6 cores, and 100 gateways, 5 members and 2 controllers of 8.
+The gateways ran `91c95824`, and the other roles `0f1e7be5` before it was rebased. Disks are emulated, bytes are scaled by 1/1,000, and the 72,000 videos are a sample of 40 million. Each server has flash for 1.5% of its source bytes.
+
+| Window | Viewers | Median; p99 start, s | p99 seek, s | Refused | Stalled |
+| --- | --- | --- | --- | --- | --- |
+| Premiere of 50,000 | 30,400 on average | 0.16; 0.46 | | **12** | 0 |
+| Paused server | 309,400 | 0.32; 0.78 | 0.57 | 0 | 0 |
+| Power loss of 23 servers, for 40 s | 317,000 | 0.32; 0.72 | 0.51 | 0 | 0 |
+| Killed gateway | 325,200 | 0.28; 0.69 | 0.54 | 0 | 0 |
+| Killed controller | 333,900 | 0.27; 0.69 | 0.50 | **1** | 0 |
+| Restarted zone of 90 servers | 343,600 | 0.28; 0.76 | 0.54 | 0 | 0 |
+| Killed metadata leader | 349,400 | 0.27; 0.65 | 0.50 | 0 | 0 |
+| Peak | **350,085** | 0.22; 0.55 | 0.45 | 0 | 0 |
+
+Every window met the scenario's limits, and all 37.7 million segments were correct. **The target of no refusal was missed** by 13 of 633,166 starts.
+Twelve were in the premiere's first 4 s, when health named at least 20 storage nodes at their limit. One came a second after the controller was killed. Neither cause was traced further.
+The generators' scheduling lag had a p99 of 5 ms. The replicas took 42% of the library's stored bytes.
+
+| Role | Steal time: median; 90%; worst | Busiest process: cores; GB; descriptors |
+| --- | --- | --- |
+| Storage | 2; 15; 34% | 0.11; 0.1; 1,500 |
+| Gateway | 1; 11; 31% | 2.4; 5.8; 5,700 |
+| Member | 4; 15; 15% | 2.6; 3.2; 2,400 |
+| Controller | At most 6% | 1.9; 2.2; 3,400 |
+
+Gateways passed about a sixth of the starts to others, and declared themselves unready 3 times instead of 437.
+Both fixes of the first attempt held: the new cluster formed within 30 s, and the number of replicas was the same after the controller's failover.
+
+### What went wrong, and leads
+
+- The first start of the trial was void. The generators were given 48 s, and needed up to 80, although the first attempt's advice said 2 minutes. Each lists all videos, 40 at once. No viewer had started, and no fault had been applied.
+- When the set-up restored the disks' real service times, the controller queued 49,000 changes of replicas, and 3.6% of the assigned flash waited for its write limit.
+- Before any fault, health said for about 30 s that 2 videos lacked fragments. Moves were running, and no repair followed. The cause was not found.
+- Three trials on one machine, all with replicas in a reserved area of the disk, each counted one corrupt copy without an injected fault. The gateway's checksum caught it. The cause was not found, and the runs on many machines have no such area.

@@ -84,3 +84,15 @@ What stands in the way:
 
 - A gateway cannot pass work to a faster one. Readiness only ejects it completely, which happened 27 times for a few seconds. A weight that it reports to the balancer, and that its peers use when they choose owners, was not built.
 - A request costs about 0.8 ms, and 0.6 ms more in these tunnels, because it takes three exchanges between processes. In a profile on one machine, system calls took 23% of that, the CBOR of read orders 12%, and the scheduler 7%. Relaying audio instead of delegating it would remove half of the orders. It was not tried.
+
+## 1,800 servers, after gateways learned to pass load
+
+[The run](peak-on-machines.md#1800-servers-passed-with-13-refusals) passed. It has flash, so its disks are not at their limit.
+
+| Phase | Measured | Limit, counted as above | Half; 90%; last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Upload 72,001 videos | 123 s | 74 s, by the storage machines | 119; 121; 123 s | Storage: 49% computing, 12% sending, 11% on disk, 25% idle. Members: 32, 18, 10 and 28%, and 13% steal. | No tail |
+| Build 557,000 replicas | 380 s, of which 145 passed before the first copy | 200 s, by the storage machines | 373; 377; 380 s | Storage: 37, 16, 3 and 42%. Members: 33, 15, 7 and 40%. While copying, most storage machines were 50 to 90% busy, and the leading controller 76%. | No tail. The wait is the disks' measurement and the ranking. |
+| Play the peak | 194.5 viewers for each disk, as offered | 590 by the bandwidth for played bytes that no cache held; admission was 62% used | Disks 60; 66; 98% busy. Start 0.28 s, slowest 1% 0.71 s. Segment 0.09 and 0.62 s. | Of 21.9 ms for a played segment: 6.8 played bytes, 1.7 discarded, 1.7 never requested, 2.1 positioning, 1.2 hiccups, 8.4 idle. Gateways: 22% computing, 23% sending, 52% idle. Storage: 21, 23 and 51%. | The busiest tenth of the disks read 31% more bytes than the mean. |
+
+A median segment took 88 ms, against 24 on 225 servers with equally busy disks. Storage machines had 22 servers instead of 6, and the cause was not traced.
