@@ -134,7 +134,7 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, after catalog.R
 	if err != nil {
 		return after
 	}
-	m.applyLoggedRemovals(ctx, shardIndex, removed)
+	m.applyLoggedRemovals(ctx, shardIndex, removed, isRebuilding)
 	if shard.polledAt.Store(&startedAt); !isRebuilding {
 		shard.completeAt.Store(&startedAt)
 	}
@@ -142,14 +142,15 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, after catalog.R
 }
 
 // applyLoggedRemovals also ends the streams of pending removals, but with catalog.ErrUnavailable, unless a lookup can publish them.
-func (m *Monitor) applyLoggedRemovals(ctx context.Context, shardIndex int, removed []video.Reference) {
+// A delete during a rebuild counts as pending, because an undelete may follow it.
+func (m *Monitor) applyLoggedRemovals(ctx context.Context, shardIndex int, removed []video.Reference, isRebuilding bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
 	shard := &m.shards[shardIndex]
 	if len(removed) > 0 {
 		isPending, err := m.catalog.ListPendingVideos(ctx, shardIndex)
 		for _, reference := range removed {
-			if shard.pending = slices.DeleteFunc(shard.pending, func(other video.Reference) bool { return other == reference }); err != nil || isPending[reference.ID] {
+			if shard.pending = slices.DeleteFunc(shard.pending, func(other video.Reference) bool { return other == reference }); err != nil || isPending[reference.ID] || isRebuilding {
 				shard.pending = append(shard.pending, reference)
 			} else {
 				m.applyRemoval(reference)

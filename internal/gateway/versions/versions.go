@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 )
 
 const (
@@ -209,7 +210,9 @@ func (t *Table) loadShared(ctx context.Context, reference video.Reference, looku
 		}
 		return version, err
 	}))
-	if err := t.Takedowns.Track(reference, lookupStartedAt); err != nil {
+	if errors.Is(err, kv.ErrNotFound) { // Track may still know the removal as pending.
+		return nil, err
+	} else if err := t.Takedowns.Track(reference, lookupStartedAt); err != nil {
 		return nil, err
 	}
 	return version, err
@@ -233,11 +236,15 @@ func (t *Table) readVersion(ctx context.Context, placement *video.Placement, pri
 
 func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
 	// A removal that was pending at the last poll may have been published since.
-	if err := t.Takedowns.CheckRemovals(reference); errors.Is(err, kv.ErrNotFound) {
-		return nil, err
+	removalErr := t.Takedowns.CheckRemovals(reference)
+	if errors.Is(removalErr, kv.ErrNotFound) {
+		return nil, removalErr
 	}
 	t.CatalogLookups.Inc()
 	placement, err := t.catalog.GetVersion(kv.WithFallback(ctx, t.Fallback), reference)
+	if removalErr != nil && errors.Is(err, registry.ErrRebuilding) && t.catalog.HasPublishedTakedown(ctx, reference.ID) {
+		return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrVersionNotFound)
+	}
 	t.recordSibling(reference.Version, placement)
 	return placement, err
 }

@@ -85,3 +85,9 @@ type Takedown struct {
 func (c *Catalog) ListTakedowns(ctx context.Context, shardIndex int) (map[string]bool, error) {
 	return c.shards[shardIndex].findVideoIDs(ctx, schema.TakedownPrefix)
 }
+
+// HasPublishedTakedown reports whether id is among ListTakedowns and has no pending write. It returns false after an error.
+func (c *Catalog) HasPublishedTakedown(ctx context.Context, id string) bool {
+	results, err := c.getShard(id).Read(ctx, append(listRangeReads([]kv.Range{getPendingRange(id)}, clientv3.WithKeysOnly()), clientv3.OpGet(schema.TakedownPrefix+id))...)
+	return err == nil && len(results[0]) == 0 && len(results[1]) > 0
+}
