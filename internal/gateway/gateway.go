@@ -229,6 +229,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	store.SetClock(g.clock.Now)
 	store.SetTrashRetention(config.TrashRetention)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
+	store.SetNodeRefresher(g.nodeWatcher.Refresh)
 	g.versions = versions.NewTable(store, g.reader, limits.versions, registerer)
 	g.markers = markers.Attach(store, process.Client)
 	downloads := download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)

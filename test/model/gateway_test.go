@@ -51,6 +51,7 @@ func (s *simulation) startGateways() {
 			registered.Store(&nodes)
 			markerWriter.SetNodes(nodes)
 		})
+		g.catalog.SetNodeRefresher(watcher.Refresh)
 		require.NotZero(s.t, watcher.Refresh(g.ctx))
 		g.takedowns = takedown.NewMonitor(g.catalog, g.openVersions.listReferences, g.openVersions.closeVersion)
 		hook := takedown.NewPurgeHook(g.catalog, hookScheme+"://cdn", g.Logger, func() {})

@@ -108,3 +108,17 @@ func TestUploadIsRefusedWhileLostNodesMayFormAQuorum(t *testing.T) {
 		require.NoError(f, f.catalog.BeginUpload(f.Context(), record.Reference(), record.Homes[:]))
 	})
 }
+
+func TestWriteAfterARebuildReloadsAnOutdatedRegistry(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.uploadVideo("pilot", 1, 0)
+		f.recoverCatalog(nil)
+		writer := markers.Attach(f.catalog, f.network.NewClient())
+		writer.SetNodes(f.registered[:markers.MaxUnreadNodes])
+		f.catalog.SetNodeRefresher(f.catalog.NewNodeWatcher(writer.SetNodes).Refresh)
+		f.deleteVideo("pilot")
+		require.Equal(f, "absent", f.describeVideo("pilot"))
+	})
+}

@@ -22,6 +22,7 @@ type Catalog struct {
 	confirmsShards bool // see confirmShard
 	markerWriter   MarkerWriter
 	versionCheck   func(MarkerBatch) error
+	refreshNodes   func(context.Context) int
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
 	trashRetention time.Duration
 	// credentials and memberClient are nil after Connect.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,8 +18,11 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-// maxMarkerBatchBytes bounds one call of a MarkerWriter, but for its last marker.
-const maxMarkerBatchBytes = 4 << 20
+const (
+	// maxMarkerBatchBytes bounds one call of a MarkerWriter, but for its last marker.
+	maxMarkerBatchBytes = 4 << 20
+	nodeRefreshTimeout  = 500 * time.Millisecond
+)
 
 var (
 	// ErrTooFewMarkers means that a write is committed, but would not survive the loss of the catalog.
@@ -79,7 +83,6 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	if current := getHistory(ctx); current != nil {
 		batch.Incarnation = &current.incarnation
 	}
-	batch.RosterLimit = c.GetRosterLimit()
 	var rangeErr error
 	for rest := batch.Markers; len(rest) > 0; {
 		count := 0
@@ -87,13 +90,32 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 			byteCount += rest[count].EstimateEncodedBytes()
 		}
 		batch.Markers, rest = rest[:count], rest[count:]
-		if err := c.markerWriter(ctx, batch); errors.Is(err, ErrTooFewInRange) {
+		if err := c.sendMarkers(ctx, batch); errors.Is(err, ErrTooFewInRange) {
 			rangeErr = err
 		} else if err != nil {
 			return err
 		}
 	}
 	return rangeErr
+}
+
+// SetNodeRefresher must precede all writes. refresh is registry.NodeWatcher.Refresh of the watcher that the MarkerWriter follows.
+func (c *Catalog) SetNodeRefresher(refresh func(context.Context) int) { c.refreshNodes = refresh }
+
+// sendMarkers makes a second attempt if the first had an outdated registry, as it may right after a rebuild.
+func (c *Catalog) sendMarkers(ctx context.Context, batch MarkerBatch) error {
+	batch.RosterLimit = c.GetRosterLimit()
+	err := c.markerWriter(ctx, batch)
+	if !errors.Is(err, ErrTooFewMarkers) || c.refreshNodes == nil {
+		return err
+	}
+	refreshContext, cancel := context.WithTimeout(context.Background(), nodeRefreshTimeout) // ctx may permit stale reads.
+	defer cancel()
+	if c.refreshNodes(refreshContext) == 0 {
+		return err
+	}
+	batch.RosterLimit = c.GetRosterLimit()
+	return c.markerWriter(ctx, batch)
 }
 
 // CheckMarkerQuorum returns nil if enough storage nodes store a marker that has no effect: that of an expired request.
