@@ -54,3 +54,15 @@ Together that lowered the gateways' CPU time from 2.7 to 2.5 times the generator
 
 - Not adopted: relaying every object below 128 KiB. It would relay all video of a scaled trial, which would then no longer test the path that real segments take.
 - Not built: forwarding on the multiplexed read connections. By the profile it might save a fifth. But the HTTP path would have to stay for v0.7.0 and for large bodies, and queries cannot be cancelled.
+
+## The last 13 refusals at full size
+
+With this design, [the full peak](peak-on-machines.md) refused 13 starts, all for lack of a video's own headroom. Eleven had arrived in the premiere's first second and one in the next. The last came a second after the controller was killed.
+The run recorded no budgets, so these causes come from reading and unit tests, and the fixes have not run on many machines.
+
+A gateway may spend its share of a video's headroom, or three standard deviations more than the starts that the plan expects there. With 100 gateways the share is a few starts, so the second rule matters.
+
+- Until the first report, the plan expected no start of the premiere, and chance alone took some gateways beyond their share. It now expects the announced rate within 5 s of the start.
+- The expected starts were those of 1.25 s, however long the next plan took. They now grow with the plan's age.
+
+Both stop at the headroom, so an exaggerated announcement refuses nothing.

@@ -71,6 +71,16 @@ type StartBudget struct {
 	OfferedLoad float64
 }
 
+// PlanSeconds is the time in which a plan's headroom may be used up.
+const PlanSeconds = 1.25
+
+// ExpectStarts raises OfferedLoad toward load, so that each gateway allows for chance among those starts.
+// It stops where gateways would admit only a fraction of them.
+func (b StartBudget) ExpectStarts(load float64) StartBudget {
+	b.OfferedLoad = max(b.OfferedLoad, min(load, b.Headroom/PlanSeconds))
+	return b
+}
+
 // HotVideo holds the budgets of one version.
 type HotVideo struct {
 	Version video.Version

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
@@ -18,6 +19,8 @@ const (
 	saturatedFraction = 0.1
 	// cachedHeadroomFraction of the capacity is for the videos that caches serve, also without headroom.
 	cachedHeadroomFraction = 0.015
+	// announcedStartsTime covers the delay of a report and of a plan.
+	announcedStartsTime = 5 * time.Second
 )
 
 // planHotVideos returns the budgets of the videos with the most demand. pausedUsage is the forecast load
@@ -27,7 +30,7 @@ func (p *Planner) planHotVideos(headrooms []float64, pausedUsage float64) []mode
 		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateTimeConstantSeconds, state.recentStarts) / viewerRate
 	}
 	states := parallel.Filter(p.videos.states, func(state *videoState) bool {
-		return getRank(state) > 1 || (state.placement != nil && len(state.placement.Extras) > 0)
+		return getRank(state) > 1 || p.getAnnouncedRate(state) > 0 || (state.placement != nil && len(state.placement.Extras) > 0)
 	})
 	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(getRank(b), getRank(a)) })
 	states = states[:min(len(states), 2*maxHotVideos)]
@@ -85,5 +88,13 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 	if saturated > saturatedFraction {
 		headroom = 0
 	}
-	return model.StartBudget{Headroom: max(0, headroom), Cost: cost, OfferedLoad: cost * state.getOfferedRate()}
+	return model.StartBudget{Headroom: max(0, headroom), Cost: cost, OfferedLoad: cost * state.getOfferedRate()}.ExpectStarts(cost * p.getAnnouncedRate(state))
+}
+
+// getAnnouncedRate returns the objects per second that a premiere's starts of one second add, until reports can show them.
+func (p *Planner) getAnnouncedRate(state *videoState) float64 {
+	if state.premiere == nil || p.now.Sub(state.premiere.StartsAt).Abs() > announcedStartsTime {
+		return 0
+	}
+	return float64(state.premiere.ExpectedViewers) / max(state.premiere.Ramp.Seconds(), video.SegmentSeconds) * state.estimateViewerRate()
 }

@@ -22,9 +22,8 @@ const (
 	// planLifetime only they.
 	staleAge, planLifetime = 4 * time.Second, 30 * time.Second
 	// reportLag is the time in which those reports reflect a new stream.
-	reportLag = 2 * time.Second
-	// planSeconds is the time in which a plan's headroom may be used up.
-	planSeconds = 1.25
+	reportLag   = 2 * time.Second
+	planSeconds = model.PlanSeconds
 	// burstRenewalSeconds is the time in which the disks are taken to clear the first reads of a full headroom.
 	burstRenewalSeconds = 10
 	// The plan's RequestUtilization holds up to maxExtrapolationFactor times the requests at its arrival. It is
@@ -172,13 +171,16 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking 
 		return c.isWithinShare(budget, budget.Cost*debits.getRate(placement.Version), rate, draw)
 	}
 	age := now.Sub(c.planned.start)
+	// Until the next plan, as in a failover, the debits of the video's expected starts keep growing.
+	videoBudget := c.plan.getVideoBudget(placement, &states)
+	videoBudget = videoBudget.ExpectStarts(videoBudget.OfferedLoad * age.Seconds() / planSeconds)
 	fitsPlan := age < planLifetime && c.fitsCluster(clusterBudget, rates, age, rate, draw)
 	switch {
 	case states.countSuspected() > video.ParityFragments:
 		// Suspicion is not overload: the reads will try every server.
 	case (states.isCongested() || c.recovery.areMostStalled(now)) && c.plan.getCachedHeadroom(placement).Headroom == 0:
 		return api.ResourceDiskQueues
-	case fitsPlan && fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
+	case fitsPlan && fitsVideo(&c.planned, videoBudget):
 	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):
 	case age >= staleAge && c.isWithinShare(c.plan.estimateClusterBudget(placement, &states), c.reported.getLoad(), rate, draw) &&
 		fitsVideo(&c.reported, c.plan.estimateVideoBudget(placement, &states)):
