@@ -28,3 +28,15 @@ Of the remaining 4.0 s, 2.9 are in the kernel, for two transfers and the staged 
 
 With a source that a proxy limited to 5 MB/s for each worker, 1, 2 and 4 workers moved 5, 9 and 17 MB/s, in each of three runs. That shows only that they do not wait for each other.
 At 40 MB/s for each, the loaded machine was the limit from 2 workers on: 30-32, 33-64, 46-55 and, with 8, 56-76 MB/s (two runs). Growth up to 4.6 GB/s on separate machines is not measured.
+
+`go run ./test/peers imports --client-cores 12` gives each worker one core and 64 MP4 files of 16 MB, and 2 gateways and 12 storage nodes share 12 cores. Three runs at `a3bfc52f`, on an idle VM with one disk for all:
+
+| Workers | MB/s | Busy cores of the cluster |
+| --- | --- | --- |
+| 1 | 209, 172, 207 | 3.1-3.2 |
+| 2 | 360, 326, 339 | 5.0-5.2 |
+| 4 | 532, 510, 534 | 7.1-7.9 |
+| 8 | 556, 454, 448 | 9.6, 6.5, 6.2 |
+
+The rate grows up to 4 workers. At 13 to 18 s/GB, the 12 cores allow 700 to 900 MB/s, so **the plateau is not shown to be the hardware's.** The disk is a suspect: it also holds the workers' and gateways' temporary files, and the two
+slower runs had a disk limit of 1,600 MB/s instead of 2,500. A run with all files in memory, which would tell, was invalid on saturated cores.

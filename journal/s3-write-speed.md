@@ -43,3 +43,15 @@ What remains of a pack's 120 operations is 12 fragments, 12 markers, 11 writes o
 | Fewer markers, or no sync of a copy's directory | A confirmed object would survive less. |
 | One read for a commit's state and intent | About 4% of a pack, by the trace |
 | Ingesting the archive while it is gathered | The commit already occupies about 5 of 6 cores. |
+
+## Result
+
+`go run ./test/peers ladder --server-cores 6` at `a3bfc52f`, on an idle 32-core AMD EPYC VM with one ext4 disk; three runs, alternating with MinIO.
+
+| 10,807 files, 2.8 GB | vodstore | MinIO | Ratio |
+| --- | --- | --- | --- |
+| Write + commit, s | 32.5+6.6, 30.2+7.0, 29.4+6.2 | 41.6, 48.3, 44.1 | **0.94, 0.77, 0.81** |
+| CPU s | 132, 136, 124 | 209, 246, 219 | 0.55-0.63 |
+| Disk operations of the write, thousands | 250, 244, 238 | 909, 964, 945 | 0.275, 0.254, 0.252 |
+
+The time meets its target, and **the disk operations narrowly miss theirs.** The earlier code was not run on this machine, so a part of the gain over 1.2 to 1.35 may be the machine's.

@@ -90,3 +90,18 @@ A verified download cannot be faster than SHA-256, 1.8 s.
 
 Unchanged: 11-15 ms alone, and 5,000 in 9.2-9.6 s. Of 16 ms, the intent takes 5, the commit 6, and the copies with their two syncs 5. Under load
 the profile is flat: creating, syncing and renaming 12 files is 29%, and the monitor threads of the processes 14%. All 12 nodes share one disk here.
+
+## Four uploads at 1.5 times MinIO
+
+`test/peers uploads` at `a3bfc52f`, three runs on an idle 32-core VM with 12 server cores:
+
+| Four uploads | MB/s | CPU s/GB | Ratio to MinIO |
+| --- | --- | --- | --- |
+| Synthetic | 1,059, 1,318, 1,098 | 7.9, 6.4, 7.2 | 0.60, 1.10, 1.01 |
+| MP4, index first | 824, 983, 734 | 11.5, 8.8, 10.6 | 0.47, 0.82, 0.67 |
+| MinIO | 1,758, 1,195, 1,092 | 5.5, 6.1, 5.9 | |
+| The disk's limit before MinIO's run | 2,683, 1,642, 1,684 | | 1.53, 1.37, 1.54 |
+
+**The target is missed, and nothing was changed.** It equals the disk's limit, and would leave 12 cores 4.6 to 7.3 s/GB. One upload is 1.8 to 2.2 times MinIO's if synthetic, and 1.6 to 1.7 as MP4.
+In a profile of the gateway, SHA-256 has 22%, AES 16%, the two sockets 18%, and the spool's write and two reads 16%. Sharing one of those reads, and encoding without a copy, would each save under 2% of all processes' time.
+Only the spool is large enough to matter, and without it a failed server could not be replaced.
