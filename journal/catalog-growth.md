@@ -60,6 +60,21 @@ The alternative is to begin with more shards. One of 3 idle members, in one run 
 Every gateway also polls every shard. That is too much for a small cluster's default, which stays at one shard for each 2.5 million expected videos. A catalog can thus exceed its estimate ten times,
 with members added for the memory, but a replica's restart then takes ten times as long.
 
+The default count was measured at 120 million records in 48 shards ([control-plane](control-plane.md#120-million-records)). The ten times is computed from the quota. Two attempts to load 25 million records
+into one shard, on shared cores, were stopped before they ended. One shard loaded 34,000 records a second on idle cores, and four 110,000.
+
+### A design for online splits
+
+Not built. A video's shard is its hash modulo the count, so doubling the count splits shard `i` into `i` and `i + n`, and moves nothing else.
+
+1. Each voter of the parent keeps a copy that follows the parent's log, without a vote. This hides the 23 s in which a copy loads.
+2. One entry of the parent's log ends its ownership of the upper half. The copies stop at that entry, and elect a leader of their own.
+3. Both continue with the parent's revisions, so markers, conditions and removal cursors stay valid. Each ignores the other's keys, and deletes them in the background.
+4. A client with the old count is refused, as it is today, and reads the new one from the layout.
+
+The cost is outside the members. The count is a constant in `identity.json`, in each member's port range, in the change log's cursors and in every loop over shards, and 69 source files name it.
+Step 1 also needs a replica that etcd does not have.
+
 ## What remains
 
 - A process that starts needs one running member in its `identity.json`.
