@@ -145,7 +145,7 @@ func pauseNextWrite(loseCatalog func(client, step)) func(client, step) {
 			case 1:
 				c.checkAllAnswers(current.number / 3)
 			case 2:
-				c.readChangeLog()
+				c.newClient(current).readChangeLog() // A recovery may have replaced the gateway of c.
 			}
 			loseCatalog(c, current)
 			c.waitAndCheck(maxPause, func() bool { return !c.availableAt.IsZero() })
