@@ -261,7 +261,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 		return false
 	}
 	homes = p.clearMissingHomes(merged, homes)
-	hasNewRole := merged.stored == nil || video.IsLaterCommit(merged.order, record.GetCommitOrder()) || isCurrent != record.ExpiresAt.IsZero()
+	hasNewRole := merged.stored == nil || video.IsLaterCommit(merged.order, stored.GetCommitOrder()) || isCurrent != record.ExpiresAt.IsZero()
 	if hasNewRole {
 		if record.ExpiresAt = p.retainUntil; isCurrent {
 			record.ExpiresAt = time.Time{}
