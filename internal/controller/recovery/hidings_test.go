@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -126,9 +128,16 @@ func TestManyWildcardHidesDuringARebuildKeepOtherFilesPublic(t *testing.T) {
 	})
 }
 
-// The second incarnation drops the key of the hiding, and the pass finds no marker of it.
+// The second incarnation drops the key of the hiding, and the pass finds no marker of it. With a node
+// down, the rebuild waits after its surveys, whose snapshots lack the marker that is published meanwhile.
 func TestPendingHideIsDecidedByTheFirstCompletedRebuild(t *testing.T) {
 	t.Parallel()
+	for _, isPublishedLate := range []bool{false, true} {
+		checkPendingHide(t, isPublishedLate)
+	}
+}
+
+func checkPendingHide(t *testing.T, isPublishedLate bool) {
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
 		record := f.uploadVideo("pilot", 1, 0)
@@ -136,6 +145,10 @@ func TestPendingHideIsDecidedByTheFirstCompletedRebuild(t *testing.T) {
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
 		f.refuseMarkers()
 		require.ErrorIs(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}), catalog.ErrTooFewMarkers)
+		if isPublishedLate {
+			f.setDownNodes(nodeCount, nodeCount)
+			time.AfterFunc(lateNodeDelay/2, func() { assert.NoError(f, f.catalog.PublishPendingWrites(f.Context(), "pilot")) })
+		}
 		f.rebuildRunningCatalog()
 		require.False(f, f.isServed(record, "poster.jpg"))
 		f.editDenyList(func(list *video.DenyList) error {

@@ -117,6 +117,11 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *registry.RebuildS
 	if err := r.Catalog.ResumeIncarnation(ctx, state); err != nil {
 		return err
 	}
+	if r.surveys == nil { // A survey takes the snapshot of a node's markers.
+		if err := r.Catalog.RestorePendingHidings(ctx); err != nil {
+			return err
+		}
+	}
 	registered, err := r.Catalog.ListNodes(ctx)
 	view := r.Fleet.GetView()
 	// A node that registered before the operator's declaration must count, so the view has to include it.
@@ -163,9 +168,6 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *registry.RebuildS
 		stored.DiscardedLogs = stored.DiscardedLogs.Merge(covered.discardedLogs)
 	})
 	if err != nil || !isRunning {
-		return err
-	}
-	if err := r.Catalog.RestorePendingHidings(ctx); err != nil {
 		return err
 	}
 	sender := &markerSender{fleet: r.Fleet, timeout: callTimeout}

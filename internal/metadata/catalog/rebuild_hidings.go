@@ -91,8 +91,8 @@ func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error)
 	return state.HasPendingPartitions(), err
 }
 
-// RestorePendingHidings must precede a rebuild's listing of the markers. A new incarnation drops the keys of hidings but
-// not their pending writes, whose publication after the listing would leave the decision to a later rebuild.
+// RestorePendingHidings must precede a rebuild's snapshots of the markers. A new incarnation drops the keys of hidings but
+// not their pending writes, whose publication after those would leave the decision to a later rebuild.
 func (c *Catalog) RestorePendingHidings(ctx context.Context) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 		restoreKeys := func(entry *mvccpb.KeyValue) error {
