@@ -3,6 +3,16 @@
 Open: on saturated cores, a repair or a rebalance can miss its test's limit. The cases below are fixed, and were faults of the tests.
 See also [unreliable_controller_tests](unreliable_controller_tests.md).
 
+## Failures on 2 cores
+
+**Open.** One run of `go test ./...` at `e64555e5` on 2 dedicated cores, which it saturated, passed every package outside `test/` in 15 minutes. `test/cluster` took 17 minutes, and two of its tests failed.
+Their causes are not confirmed.
+
+| Test | Symptom | Likely cause |
+| --- | --- | --- |
+| `TestSlowGatewayPassesStartsToAPeer` | The peer never took both starts of an attempt. | It waits as long for a processor as the throttled gateway. |
+| `TestProxyRepeatsAStartThatAFullGatewayCannotTake` | One request was forwarded, where none is expected. | nginx took a gateway for paused, and used another. |
+
 ## A data race in `TestUndecodableKeysStopNoLoop`
 
 **Symptom.** The race detector failed the test intermittently.
