@@ -111,3 +111,8 @@ func TestPublishNeedsNoRangeOfAnEarlierRemoval(t *testing.T) {
 func TestFailedHideIsDecidedByTheFirstRebuild(t *testing.T) {
 	checkSchedule(t, generateTrashSchedule(31537))
 }
+
+// In this schedule, a hide is pending when 38 nodes of the video's range are declared lost.
+func TestHideIsPublishedWithoutLostNodes(t *testing.T) {
+	checkSchedule(t, generateSchedule(43967))
+}

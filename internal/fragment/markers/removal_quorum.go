@@ -86,9 +86,9 @@ func (w *quorumWrite) spreadTakedown(ctx context.Context, isIgnored map[video.No
 }
 
 // spreadChange returns nil once a start without metadata would learn of the write. Until then it stays pending.
-// Such a start counts no node that knows of its drain.
+// Such a start counts no node that knows of its drain. Only a new version waits for the leased nodes: a takedown must apply at once, and spreadTakedown counts them.
 func (w *quorumWrite) spreadChange(ctx context.Context) error {
-	nodes := slices.DeleteFunc(w.listRange(), func(id video.NodeID) bool { return w.isKnownDrained[id] })
+	nodes := slices.DeleteFunc(w.listRange(), func(id video.NodeID) bool { return w.isKnownDrained[id] || !w.AddsVersion && w.leased.Contains(id) })
 	if missedCount := w.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
 		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, missedCount, w.VideoID, maxMissedNodes)
 	}

@@ -174,7 +174,7 @@ func TestOverwriteDoesNotEscapeAQuorumOfRetiredNodes(t *testing.T) {
 				}
 				writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, nodes[example.retiredCount:])
 				writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
-				batch, position := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film"}}, Revision: 10}, kv.Position{Revision: 9, CurrentAt: time.Now()}
+				batch, position := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film"}}, Revision: 10, AddsVersion: true}, kv.Position{Revision: 9, CurrentAt: time.Now()}
 				if example.isRefused {
 					require.ErrorContains(t, writer.CheckNewVersion(batch), "accepts no new version")
 					time.Sleep(markers.RetirementDelay)

@@ -38,6 +38,8 @@ type MarkerBatch struct {
 	// Homes receive the markers, and so do the ID's witnesses unless OmitsWitnesses.
 	Homes          []video.Copy
 	OmitsWitnesses bool
+	// AddsVersion means that the write may make another version the current one.
+	AddsVersion bool `cbor:",omitempty"`
 	// Incarnation is that in which a client's write began, or nil.
 	Incarnation *uint64              `cbor:"-"`
 	RosterLimit registry.RosterLimit `cbor:"-"`

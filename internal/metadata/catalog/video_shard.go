@@ -57,7 +57,7 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 		if err != nil || next == nil {
 			return nil, err
 		}
-		if next.addsVersion() {
+		if next.markers.AddsVersion = next.addsVersion(); next.markers.AddsVersion {
 			if err := s.catalog.checkNewVersion(next.markers); err != nil {
 				return nil, err
 			}
