@@ -99,4 +99,4 @@ The target of 500 a second is missed where both clusters share one machine, beca
 
 Of the standby's 30 ms, storage nodes take 16, which is mostly the creation and the syncs of 12 files; the gateway takes 8 and the catalog 5. The profiles are flat.
 500 a second therefore needs about 17 idle cores. In virtual time, where CPU is free, one process copied 669 a second with 80 ms to each site.
-Omitting the guard of a video's first snapshot would save one transaction, an estimated 4%. It was not built.
+A snapshot without a takedown, of a video that the standby lacks, now needs no guard, which saves one of four transactions. The gain is below the noise: on 4 cores of a busy host, alternately, 50, 81 and 59 a second without it and 56, 68 and 63 with it. A second profile at 100 a second had 24 ms on the storage nodes, 12 on the catalogs and 12 on the standby's gateway.
