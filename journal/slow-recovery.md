@@ -68,6 +68,21 @@ Viewers at every position miss within 4 s, and their windows overlap. Most segme
 | A queued read is extended backward to a reader just before it | 1.29 | 14 |
 | Also evicting blocks that another reader has received (removed) | 1.39, 1.36, 1.25 | 30, 22, 29 |
 | Extension only from a backlog of 4 s | 1.41, 1.46, 1.50 | 29, 71, 81 |
+| **That, and no overdue request is repeated behind a backlog longer than its wait** | 1.17, 1.17 | 12, 21 |
 
 Extension at any backlog broke P4 in the simulator: a surge on rate-limited disks stalled for up to 2.2% instead of 0, probably because admission counted on sharing that did not last. Hence the threshold, which costs most of the gain.
 Five further trials read 1.07 to 1.24, but CPU contention had left them 6 to 9% fewer viewers, so they prove nothing.
+The last row passes the scenario's limit of 1.2, and misses the target of 1. Its cores were less busy than the other rows', and its second change was not measured alone. The earlier catalog of 20 videos was not tried again.
+
+## The soak
+
+`test/bench/soak.py` ran `capacity-library.yaml` at 160 viewers for each disk for 30 minutes, once, at `5ffd301f` on 6 cores. None of 2.33 million segments was incorrect, and nobody stalled or was refused for 29.4 minutes.
+Other work then took the cores for 9 s. That caused 426 refusals and 32 s of stalls, which fails the limit on starts.
+
+| Minute of the script; means for each process | Gateway | Storage node | Controller | Metadata member |
+| --- | --- | --- | --- | --- |
+| 6 | 398 MiB, 292 descriptors | 72 MiB, 3,115 | 95 MiB, 84 | 225 MiB, 70 |
+| 18 | 660 MiB, 281 | 72 MiB, 3,113 | 95 MiB, 84 | 222 MiB, 72 |
+| 30 | 847 MiB, 272 | 72 MiB, 3,113 | 96 MiB, 83 | 223 MiB, 70 |
+
+The gateways' growth fell from 29 to 15 MiB a minute, and did not end. It is probably the bounded cache of manifests, which an earlier soak filled at 1.3 GiB. No heap profile was taken.
