@@ -54,3 +54,55 @@ The scaled files of that trial waste space that real ones would not. With the 55
 | `memory` at 201 for 15 minutes, and `flash` at 285 | 192.9 and 186.7 playing, with lags of 53 and 255 ms | Another cluster's set-up shared their 8 cores. Its lower priority did not help. |
 | `flash` at 280; `zones` at 241 | 271.0 and 230.5, with lags of 37 and 120 ms | Other jobs loaded the rest of the machine. |
 | Ablations on five clusters, 11 trials | Lags of up to 192 s | Their images took 101 of the 128 GB, and the processes did not fit beside them. |
+
+## Trials of 15 minutes
+
+```sh
+sudo test/bench/capacity.py --bench ./vodstore --seed 9502 --duration 15m --cluster-dir /dev/shm/library memory=202 zones=236
+```
+
+These ran once, with `e64555e5` and the default settings, on 8 cores. The p99 scheduling lag was at most 10 ms. No other row or seed has a valid trial of that length.
+
+| Scenario | Target | Offered | Playing | Refused | Stalled | Busy | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `memory` | 200 | 202 | **200.4** | 12 of 25,058 | 0 | 0.95 | Passed, with a p99 start of 0.59 s |
+| `zones` | 235 | 236 | 234.9 | 957 of 29,417 | 1 | 0.97 | **Failed** |
+
+## Against v0.7.0, and each lever alone
+
+`0548bd14` and `6c644661` ran each row alternately, on seed 9512. A trial measured only 50 s, which shows the disk time but not the lasting limit. Three clusters shared 32 cores, with a lag of at most 3 ms.
+Every trial below passed without a refusal. The loads were chosen beforehand near each build's known limit, and no higher one was tried.
+
+| Scenario | Build | Playing | Disk ms for each played segment | Busy |
+| --- | --- | --- | --- | --- |
+| `library` | v0.7.0 | 117.2, three times | 29.2; 29.0; 28.9 | 0.85 to 0.86 |
+| | New | **176.5; 176.6; 176.5** | 21.4; 21.6; 21.7 | 0.95 to 0.96 |
+| | New, and gateways ignore all replicas | 92.4 | 42.2 | 0.98 |
+| `memory` | v0.7.0 | 127.0, three times | 27.2; 27.0; 26.9 | 0.85 to 0.86 |
+| | New | **204.2; 204.2** | 18.8; 18.9 | 0.96 to 0.97 |
+| | New, and the controller assigns no memory | 184.4 | 20.9 | 0.96 |
+| | New, and gateways ignore alternates | 204.2; 193.3 | 19.0; 19.4 | 0.97; 0.94 |
+| `zones` | New, at 236 offered | 231.0; 231.1 | 17.0; 16.8 | 0.97 to 0.98 |
+
+The new build's first `memory` trial exceeded the harness's timeout of 262 s and left no result; the cause is unknown. The ablations were builds with one line patched.
+
+- Replicas halve the disk time, and assigned memory saves 10% of it.
+- **Alternates showed no clear gain in 50 s:** 1% of the disk time. Without them the busiest disks were 100% busy instead of 98 to 99%, which only a longer trial could turn into refusals.
+- Not repeated: [random placement](alternate-replicas.md#trials), which costs 4%, and [replicas outside the arena](zoned-disks.md#trials), which cost about 6%.
+
+## Real sizes without injection
+
+```sh
+sudo test/bench/real_size.py --bench ./vodstore --videos 50 --seed 9504 ./vodstore-v0.7.0=42 ./vodstore=42
+```
+
+A cap on operations or bytes binds by one of the two, where a hard disk adds them. So each of 12 nodes got ext4 on a FUSE file that takes 50 ms for a seek, and reads 49 MB/s.
+That device counted the figures. The 50 ladders of 2 minutes are equally popular. Both builds were offered an overload, once, for 90 s, with a lag of at most 3 ms.
+
+| Build | Playing | Busy | Seeks; MB; ms for each played segment | Refused | p99 start of the admitted | Stalled viewers; stall ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| v0.7.0 | 27.5 | 0.98 | 1.19; 4.05; 142 | 215 of 627 | 2.3 s | 0; 0 |
+| `e64555e5` | 34.0 | 0.96 | 0.83; 3.47; 112 | 106 of 627 | 4.0 s | **28 of 929;** 0.08% |
+
+**This does not confirm the ratio of 1.5.** The new build played 1.24 times as many viewers, at 1.27 times less disk time; the emulated library has 1.35 times less. The small catalog favours v0.7.0, whose 5% of replicas served 56% of the objects.
+The new build also overloaded these slow disks more: P4 held, but its starts and seeks were late. The cause was not traced, and neither build's smooth capacity was searched.
