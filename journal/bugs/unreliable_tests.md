@@ -6,13 +6,14 @@ See also [unreliable_controller_tests](unreliable_controller_tests.md).
 ## Failures on 2 cores
 
 **Open.** One run of `go test ./...` at `e64555e5` on 2 dedicated cores, which it saturated, passed every package outside `test/` in 15 minutes. `test/cluster` took 17 minutes, and two of its tests failed.
-The third failure is of a separate run of later packages, two at a time. The causes are not confirmed.
+The last two failures are of a separate run of later packages, two at a time, which ended before `recovery`, `metadata`, `player`, `model`, `faults` and `operations` had results. The causes are not confirmed.
 
 | Test | Symptom | Likely cause |
 | --- | --- | --- |
 | `TestSlowGatewayPassesStartsToAPeer` | The peer never took both starts of an attempt. | It waits as long for a processor as the throttled gateway. |
 | `TestProxyRepeatsAStartThatAFullGatewayCannotTake` | One request was forwarded, where none is expected. | nginx took a gateway for paused, and used another. |
 | `TestFaultsLoseNoMirroredWriteAndNoTakedown` | No upload was confirmed as mirrored during the faults, which the test needs for its checks. | The faults interrupted the slow copies. |
+| `TestReplicasFillTheDisksAndYieldToUploadsWithoutAController` | The replicas did not converge in time. | Unknown; 10 of their copies had failed. |
 
 ## A data race in `TestUndecodableKeysStopNoLoop`
 
