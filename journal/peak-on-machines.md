@@ -142,4 +142,4 @@ Both fixes of the first attempt held: the new cluster formed within 30 s, and th
 - The first start of the trial was void. The generators were given 48 s, and needed up to 80, although the first attempt's advice said 2 minutes. Each lists all videos, 40 at once. No viewer had started, and no fault had been applied.
 - When the set-up restored the disks' real service times, the controller queued 49,000 changes of replicas, and 3.6% of the assigned flash waited for its write limit.
 - Before any fault, health said for about 30 s that 2 videos lacked fragments. Moves were running, and no repair followed. The cause was not found.
-- Three trials on one machine, all with replicas in a reserved area of the disk, each counted one corrupt copy without an injected fault. The gateway's checksum caught it. The cause was not found, and the runs on many machines have no such area.
+- Five trials on one machine, of any length and all with replicas in a reserved area of the disk, each counted one corrupt copy without an injected fault. The gateway's checksum caught it. The cause was not found, and the runs on many machines have no such area.
