@@ -32,7 +32,7 @@ var modelMutants = []mutant{
 	newModelMutant("purge-as-delete", "purge-before-a-backup", "controller/recovery/plan.go",
 		"p.planRemoval(&recovery, merged)", "p.planRemoval(&recovery, merged); recovery.Deletions.ErasureOrder = max(recovery.Deletions.ErasureOrder, merged.order)"),
 	newModelMutant("unrecovered-as-deleted", "forced-recovery-of-an-upload", "gateway/takedown/takedown.go",
-		"return !isDeleted[reference.ID]", "return isDeleted[\"\"]"),
+		"return !isDeleted[reference.ID]", "m.applyRemoval(reference); return !isDeleted[reference.ID]"),
 	newModelMutant("wall-clock-orders-paths", "path-from-a-fast-gateway", "metadata/videostate/delete.go",
 		"max(erased.GetCommitOrder(), ", "max("),
 	newModelMutant("wall-clock-orders-uploads", "upload-after-a-fast-gateway", "metadata/videostate/apply.go",
