@@ -32,7 +32,7 @@ const (
 )
 
 // FormatLevel increases with each release that adds stored formats.
-const FormatLevel = 5
+const FormatLevel = 6
 
 // Node is the registration of a storage node, gateway or controller.
 type Node struct {
