@@ -40,7 +40,7 @@ paths:
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: source_name, in: query, description: "The name from which the ID was derived. If the ID ends with its hash, searches find its words.", schema: {type: string}}
         - {name: entry, in: query, description: "The path in the tar archive of the playlist or MPD to serve. Without it, an archive with several possible titles gets 422, whose detail names the candidates.", schema: {type: string}}
-        - {name: available_from, in: query, description: "With this or available_until, the upload replaces the video's period. Otherwise it keeps it.", schema: {type: string, format: date-time}}
+        - {name: available_from, in: query, description: "The upload keeps each bound of the video that it does not name, and gets 409 if the period would then be empty.", schema: {type: string, format: date-time}}
         - {name: available_until, in: query, schema: {type: string, format: date-time}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:

@@ -34,7 +34,7 @@ type UploadOptions struct {
 	SourceName string
 	// EntryPath names the playlist or MPD to serve, in an archive that has several titles.
 	EntryPath string
-	// Period replaces the video's in the transaction that commits the upload. The zero value keeps it.
+	// Period's bounds replace the video's in the transaction that commits the upload. A zero bound keeps the video's.
 	Period api.Period
 	// OnProgress receives the number of bytes sent. It decreases when an attempt is repeated.
 	OnProgress func(sentBytes int64)

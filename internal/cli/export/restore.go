@@ -24,7 +24,8 @@ const (
 )
 
 // restoringPeriod keeps a video from playing until its takedowns are in place, and tells a later run that they may not be.
-var restoringPeriod = api.Period{From: time.Date(2261, time.December, 31, 23, 59, 59, 1, time.UTC)}
+// It has both bounds, because an upload would keep the end of a video that it replaces.
+var restoringPeriod = api.Period{From: time.Date(2261, time.December, 31, 23, 59, 59, 1, time.UTC), Until: time.Date(2261, time.December, 31, 23, 59, 59, 2, time.UTC)}
 
 // Restore stores the videos of an export in a cluster.
 type Restore struct {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -63,5 +64,6 @@ func (c *Command) explainRefusal(id string, err error) error {
 
 // hasSamePeriod reports whether the upload would leave the period of stored unchanged.
 func (c *Command) hasSamePeriod(stored *api.Video) bool {
-	return !c.Period.HasBound() || stored.Availability != nil && stored.Availability.From.Equal(c.Period.From) && stored.Availability.Until.Equal(c.Period.Until)
+	current := cmp.Or(stored.Availability, &api.Availability{})
+	return (c.Period.From.IsZero() || current.From.Equal(c.Period.From)) && (c.Period.Until.IsZero() || current.Until.Equal(c.Period.Until))
 }

@@ -255,6 +255,9 @@ func (c *Command) printUpload(display *command.Progress, result Result) (err err
 		_, err = fmt.Fprintf(display.Stdout, "skipped %s: already stored\n", result.ID)
 	default:
 		_, err = fmt.Fprintf(display.Stdout, "uploaded %s: %s, %s\n", result.ID, command.FormatBytes(result.Size), command.FormatSeconds(result.DurationSeconds))
+		if result.Availability != nil {
+			fmt.Fprintf(display.Stdout, "availability of %s: %s\n", result.ID, command.FormatAvailability(result.Availability))
+		}
 		if result.Replaced != nil {
 			fmt.Fprintln(display.Stdout, DescribeReplacement(result.Video))
 		}

@@ -36,6 +36,23 @@ func ParsePeriod(from, until string) (period Period, err error) {
 	return period, nil
 }
 
+// ErrEmptyPeriod refuses a bound that is on the wrong side of the video's other one.
+var ErrEmptyPeriod = fmt.Errorf("%w: the period would be empty", ErrPreconditionFailed)
+
+// ReplaceBounds returns p with the bounds that named has.
+func (p Period) ReplaceBounds(named Period) (Period, error) {
+	if !named.From.IsZero() {
+		p.From = named.From
+	}
+	if !named.Until.IsZero() {
+		p.Until = named.Until
+	}
+	if !p.Until.IsZero() && !p.Until.After(p.From) {
+		return p, fmt.Errorf("%w: from %s until %s; name both bounds, because an upload keeps the other one", ErrEmptyPeriod, p.From.Format(time.RFC3339), p.Until.Format(time.RFC3339))
+	}
+	return p, nil
+}
+
 // Availability says when viewers may play any version of a video. The zero value always allows it.
 type Availability struct {
 	Period

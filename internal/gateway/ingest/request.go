@@ -29,7 +29,7 @@ type Request struct {
 	KeepsPublicPatterns bool
 	// BeforeCommit, unless nil, runs once the copies are durable and the source is checked. Its error aborts the upload.
 	BeforeCommit func(context.Context, video.Version, *manifest.Manifest) error
-	// Period is nil if the video keeps its own.
+	// Period, unless nil, has the bounds that replace the video's.
 	Period *video.Period
 	// Prepared, unless nil, is the result of Prepare for ID.
 	Prepared *Prepared

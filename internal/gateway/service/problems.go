@@ -34,6 +34,7 @@ var statusByError = []struct {
 	{dash.ErrNoMPD, http.StatusNotFound},
 	{media.ErrInvalid, http.StatusUnprocessableEntity},
 	{media.ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{video.ErrEmptyPeriod, http.StatusConflict},
 	{video.ErrPreconditionFailed, http.StatusPreconditionFailed},
 	{ingest.ErrUnavailable, http.StatusServiceUnavailable},
 	{kv.ErrUnavailable, http.StatusServiceUnavailable},

@@ -167,7 +167,7 @@ type CommitOptions struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the replaced version instead.
 	KeepsPublicPatterns bool
-	// Period, unless nil, replaces that of the video's availability.
+	// Period, unless nil, has the bounds that replace the video's.
 	Period *video.Period
 }
 

@@ -98,7 +98,11 @@ func (a Upload) apply(t *transition) error {
 	}
 	t.orderCreation(&a.Record)
 	if t.inheritFromCurrent(&a.Record); a.Period != nil {
-		a.Record.Availability.Period = *a.Period
+		period, err := a.Record.Availability.ReplaceBounds(*a.Period)
+		if err != nil {
+			return err
+		}
+		a.Record.Availability.Period = period
 	}
 	t.setCurrent(OperationUpload, &a.Record, a.RetainReplacedFor)
 	return nil

@@ -60,7 +60,7 @@ type Action interface{ apply(*transition) error }
 // Upload makes a new record the current one.
 type Upload struct {
 	Record video.Record
-	// Period, if nil, is inherited.
+	// Period, unless nil, has the bounds that are not inherited.
 	Period            *video.Period
 	RetainReplacedFor time.Duration
 }
