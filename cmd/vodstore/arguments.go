@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"time"
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
@@ -28,6 +29,13 @@ func listArgumentMappers() []kong.Option {
 	})
 	options := []kong.Option{kong.KindMapper(reflect.String, decodeString), kong.NamedMapper("nonempty", decodeNonEmpty)}
 	defaults := kong.NewRegistry().RegisterDefaults()
+	// The zero time would count as an absent flag.
+	options = append(options, kong.TypeMapper(reflect.TypeFor[time.Time](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if err := defaults.ForValue(target).Decode(ctx, target); err != nil || !target.Interface().(time.Time).IsZero() {
+			return err
+		}
+		return errors.New("the time is in the year 1, expected one such as 2030-01-31T20:00:00Z")
+	})))
 	for _, name := range []string{"path", "existingfile", "existingdir"} {
 		options = append(options, kong.NamedMapper(name, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
 			if path := ctx.Scan.Peek().String(); !utf8.ValidString(path) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
@@ -27,4 +28,29 @@ func TestEmptyArgumentSelectsNoDefaultOfAWrite(t *testing.T) {
 		_, err = parser.Parse([]string{command, "pilot", ""})
 		assert.ErrorContains(t, err, "the argument is empty", command)
 	}
+}
+
+func TestZeroTimeIsNoAbsentBound(t *testing.T) {
+	parser := kong.Must(&commandLine{}, listArgumentMappers()...)
+	_, err := parser.Parse([]string{"upload", "pilot", "--available-from=2030-01-31T20:00:00Z"})
+	require.NoError(t, err)
+	_, err = parser.Parse([]string{"upload", "pilot", "--available-from=0001-01-01T00:00:00Z"})
+	assert.ErrorContains(t, err, "year 1")
+}
+
+func TestEveryVariableIsNamedAfterItsFlag(t *testing.T) {
+	model := kong.Must(&commandLine{}, kong.DefaultEnvars("VODSTORE")).Model
+	require.NoError(t, kong.Visit(model, func(node kong.Visitable, next kong.Next) error {
+		if flag, isFlag := node.(*kong.Flag); isFlag && len(flag.Envs) > 0 {
+			assert.Equal(t, "VODSTORE_"+strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_")), flag.Envs[0])
+		}
+		return next(nil)
+	}))
+}
+
+func TestViewCountsPreferVideoIDToARowKey(t *testing.T) {
+	var parsed commandLine
+	_, err := kong.Must(&parsed).Parse([]string{"view-counts", "-"})
+	require.NoError(t, err)
+	assert.Equal(t, "video_id", parsed.ViewCounts.IDColumn[0])
 }

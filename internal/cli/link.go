@@ -14,7 +14,7 @@ import (
 type LinkCommand struct {
 	ID                 string        `arg:"" help:"Video ID."`
 	DASH               bool          `name:"dash" xor:"type" help:"Link to the MPD instead of the HLS playlist."`
-	MP4                bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
+	MP4                bool          `name:"mp4" env:"VODSTORE_MP4,VODSTORE_MP_4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
 	File               *string       `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
 	Lifetime           time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
 	Preview            bool          `help:"Let the link work while the video is withdrawn or outside its period."`

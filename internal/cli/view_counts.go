@@ -15,7 +15,7 @@ import (
 type ViewCountsCommand struct {
 	File               *os.File            `arg:"" help:"CSV file with a video ID and its views in each row, or - for standard input."`
 	Period             time.Duration       `default:"168h" help:"Time in which the views occurred."`
-	IDColumn           []string            `default:"id,video_id,video" placeholder:"NAME" help:"Names of the column of video IDs; the first that exists is used. Default: ${default}."`
+	IDColumn           []string            `default:"video_id,id,video" placeholder:"NAME" help:"Names of the column of video IDs; the first that exists is used. Default: ${default}."`
 	ViewsColumn        []string            `default:"views,view_count,plays,starts,count" placeholder:"NAME" help:"Names of the column of views. Default: ${default}."`
 	BitrateShares      map[float64]float64 `mapsep:"," placeholder:"MBPS=SHARE,..." help:"Watch time by bitrate in Mbit/s, such as 1.5=20,3=30,5=50."`
 	command.Connection `embed:""`

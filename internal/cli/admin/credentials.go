@@ -33,23 +33,38 @@ func (c *rotateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	file, retireCondition := credentials.TokensFile, "every client uses the new token"
+	file, namePrefix, retireCondition := credentials.TokensFile, "full:", "no client uses %s"
 	if c.Secret == "signing-key" {
-		file, retireCondition = credentials.SigningKeysFile, "the paths signed with the old key have expired"
+		file, namePrefix, retireCondition = credentials.SigningKeysFile, "key:", "the paths signed with %s have expired"
+	}
+	before, err := loaded.ReadSecrets(file)
+	if err != nil {
+		return err
 	}
 	secrets, err := loaded.RotateSecrets(file, credentials.RotationStep(c.Step))
 	if err != nil {
 		return err
+	} else if len(secrets) == 1 {
+		secrets = append(secrets, before[len(before)-1])
 	}
+	current, other := secrets[0], secrets[1]
 	printCopyReminder(loaded.Path(file))
+	// Neither secret is called new, because a repeated promote swaps them back.
+	currentName, otherName := namePrefix+credentials.DigestToken(current)[:8], namePrefix+credentials.DigestToken(other)[:8]
+	formatCommand := func(step credentials.RotationStep) string {
+		return fmt.Sprintf("vodstore credentials rotate %s %s --credentials %s", c.Secret, step, c.Directory.Credentials)
+	}
 	switch credentials.RotationStep(c.Step) {
 	case credentials.StepAdd:
-		fmt.Fprintf(os.Stderr, "Then run: vodstore credentials rotate %s promote\n", c.Secret)
+		fmt.Fprintf(os.Stderr, "Added %s beside the current %s. Then run: %s\n", otherName, currentName, formatCommand(credentials.StepPromote))
 		if file == credentials.TokensFile {
-			fmt.Println(secrets[1])
+			fmt.Println(other)
 		}
 	case credentials.StepPromote:
-		fmt.Fprintf(os.Stderr, "Once %s, run: vodstore credentials rotate %s retire\n", retireCondition, c.Secret)
+		fmt.Fprintf(os.Stderr, "%s is now current instead of %s. Repeating this step swaps them back.\n", currentName, otherName)
+		fmt.Fprintf(os.Stderr, "Once %s, drop it with: %s\n", fmt.Sprintf(retireCondition, otherName), formatCommand(credentials.StepRetire))
+	case credentials.StepRetire:
+		fmt.Fprintf(os.Stderr, "Dropped %s. %s remains.\n", otherName, currentName)
 	}
 	return nil
 }

@@ -21,12 +21,38 @@ import (
 type Connection struct {
 	Gateway []string `placeholder:"URL" group:"Connection" help:"Gateway to use. With several, a failed request moves to the next. Default: those of the local cluster."`
 	Token   string   `group:"Connection" help:"API token. Default: that of the local cluster."`
-	Dir     string   `default:"vodstore-data" group:"Connection" help:"Directory of the local cluster."`
+	Dir     string   `default:"vodstore-data" group:"Connection" help:"Directory of the local cluster. It overrides VODSTORE_GATEWAY."`
 	JSON    bool     `help:"Print JSON."`
 }
 
 // AfterApply provides the *client.Client that the commands' Run methods take.
-func (c *Connection) AfterApply(parsed *kong.Context) error { return parsed.BindToProvider(c.connect) }
+func (c *Connection) AfterApply(parsed *kong.Context) error {
+	isExplicit := map[string]bool{}
+	for _, element := range parsed.Path {
+		if element.Flag != nil {
+			isExplicit[element.Flag.Name] = true
+		}
+	}
+	for name, value := range map[string]string{"gateway": strings.Join(c.Gateway, ""), "token": c.Token, "dir": c.Dir} {
+		if isExplicit[name] && value == "" { // The default could be another cluster.
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	if isExplicit["dir"] && len(c.Gateway) > 0 && !c.hasLocalGateways() {
+		if isExplicit["gateway"] {
+			return fmt.Errorf("--gateway %s is not of the cluster in --dir %s: omit one of them", strings.Join(c.Gateway, ","), c.Dir)
+		}
+		if c.Gateway = nil; !isExplicit["token"] { // VODSTORE_TOKEN belongs to VODSTORE_GATEWAY.
+			c.Token = ""
+		}
+	}
+	return parsed.BindToProvider(c.connect)
+}
+
+func (c *Connection) hasLocalGateways() bool {
+	local, err := loadLocalCluster(c.Dir)
+	return err == nil && containsAll(local.Gateways, c.Gateway)
+}
 
 func (c *Connection) connect() (*client.Client, error) {
 	config := client.Config{Gateways: c.Gateway, Token: c.Token}
@@ -35,7 +61,7 @@ func (c *Connection) connect() (*client.Client, error) {
 	}
 	local, err := loadLocalCluster(c.Dir)
 	switch {
-	case len(c.Gateway) > 0 && (err != nil || !containsAll(local.Gateways, c.Gateway)):
+	case len(c.Gateway) > 0 && !c.hasLocalGateways():
 		// The local cluster's token is never sent to another cluster.
 		return nil, errors.New("--gateway needs --token or VODSTORE_TOKEN")
 	case errors.Is(err, os.ErrNotExist) || (err == nil && !slices.ContainsFunc(local.Gateways, isListening)):
