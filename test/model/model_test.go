@@ -42,6 +42,8 @@ type versionState struct {
 	isCommitted bool
 	// isWithdrawn is that of the video, while the version is current or the entry of its delete.
 	isWithdrawn bool
+	// mayDiffer means that isWithdrawn was inherited while an entry of the trash with the other value may or may not have expired.
+	mayDiffer bool
 	trashState
 }
 
@@ -97,7 +99,7 @@ func (s *videoState) setRole(index int, next role) {
 
 func (s *videoState) makeCurrent(index int) {
 	if current := s.getCurrent(); current != noVersion {
-		s.versions[index].isWithdrawn = s.versions[current].isWithdrawn
+		s.versions[index].isWithdrawn, s.versions[index].mayDiffer = s.versions[current].isWithdrawn, s.versions[current].mayDiffer
 	}
 	s.setRole(s.getCurrent(), roleRetained)
 	s.setRole(index, roleCurrent)

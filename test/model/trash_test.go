@@ -37,8 +37,28 @@ func (s *videoState) addVersion(index int) {
 	if current := s.getCurrent(); current != noVersion {
 		added.firstIndex = s.versions[current].firstIndex
 		added.followsUndelete = !s.versions[added.firstIndex].trashedAt.IsZero()
+	} else {
+		s.inheritWithdrawal(added)
 	}
 	s.makeCurrent(index)
+}
+
+// inheritWithdrawal takes that of the last entry of the trash that has not expired.
+func (s *videoState) inheritWithdrawal(added *versionState) {
+	var entries []versionState
+	for index, version := range s.versions {
+		if s.isEntry(index) {
+			entries = append(entries, version)
+		}
+	}
+	slices.SortFunc(entries, func(x, y versionState) int { return x.trashedAt.Compare(y.trashedAt) })
+	for _, entry := range entries {
+		if entry.isKept() {
+			added.isWithdrawn, added.mayDiffer = entry.isWithdrawn, entry.mayDiffer
+		} else if entry.mayDiffer || entry.isWithdrawn != added.isWithdrawn {
+			added.mayDiffer = true
+		}
+	}
 }
 
 // forEachVersionOfVideo visits the versions that have the same first upload as the one at index.
@@ -145,7 +165,9 @@ func (c client) toggleWithdrawal(step) {
 	if isWithdrawn {
 		restrictedIndex = index
 	}
-	c.sendTakedown(fmt.Sprint("availability with withdrawal ", isWithdrawn), restrictedIndex, func(state *videoState) { state.versions[index].isWithdrawn = isWithdrawn }, func() error {
+	c.sendTakedown(fmt.Sprint("availability with withdrawal ", isWithdrawn), restrictedIndex, func(state *videoState) {
+		state.versions[index].isWithdrawn, state.versions[index].mayDiffer = isWithdrawn, false
+	}, func() error {
 		_, err := c.catalog.EditAvailability(c.ctx, c.model.id, video.Precondition{}, func(availability *video.Availability) error {
 			availability.IsWithdrawn = isWithdrawn
 			return nil
@@ -161,7 +183,8 @@ func (c client) checkAvailability(record *video.Record) {
 	}
 	if placement, err := c.catalog.GetVersion(c.ctx, record.Reference()); c.isAnswer(err) && err == nil {
 		c.checkAnswer(func(state *videoState) bool {
-			return state.getCurrent() != noVersion && state.versions[state.getCurrent()].isWithdrawn == placement.Availability.IsWithdrawn
+			current := state.getCurrent()
+			return current != noVersion && (state.versions[current].mayDiffer || state.versions[current].isWithdrawn == placement.Availability.IsWithdrawn)
 		}, "v%d has the availability %+v", c.getIndex(placement), placement.Availability)
 	}
 }

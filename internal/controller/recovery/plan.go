@@ -252,8 +252,8 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 		stored = &catalog.VersionState{Placement: video.Placement{Record: *merged.record}}
 	}
 	record := stored.Record
-	if latest := merged.getLatestRecord(); latest.Lifecycle != record.Lifecycle {
-		record.Lifecycle, record.Generation = latest.Lifecycle, latest.Generation
+	if latest := merged.getLatestRecord(); latest.Lifecycle != record.Lifecycle || !latest.FirstCreatedAt.Equal(record.FirstCreatedAt) {
+		record.Lifecycle, record.FirstCreatedAt, record.Generation = latest.Lifecycle, latest.FirstCreatedAt, latest.Generation
 	}
 	homes, possibleCount := p.recoverHomes(&stored.Placement, merged.versionEvidence, merged.stored != nil)
 	// So few files may be what is left of a version whose deletion is older than its markers' retention.

@@ -38,10 +38,15 @@ func mergeTakedowns(first, second *catalog.Takedown) *catalog.Takedown {
 
 // getLatestRecord returns the record with the last video.Lifecycle, or nil.
 func (v *mergedVersion) getLatestRecord() *video.Record {
-	if v.stored != nil && v.record != nil && video.IsLaterCommit(v.record.GetCommitOrder(), v.stored.GetCommitOrder()) {
+	if v.stored == nil || v.record == nil || v.record.Generation <= v.stored.Generation {
+		return v.getRecord()
+	}
+	// A change within the trash and a salvaged delete raise the order only as a move does.
+	isChanged := v.record.Deletion.ChangeOrder > v.stored.Deletion.ChangeOrder || v.record.FirstCreatedAt.After(v.stored.FirstCreatedAt)
+	if isChanged || video.IsLaterCommit(v.record.GetCommitOrder(), v.stored.GetCommitOrder()) {
 		return v.record
 	}
-	return v.getRecord()
+	return &v.stored.Record
 }
 
 // planTrash gives each deleted video of the ID one entry in the trash: the last of the versions that share a FirstCreatedAt.
@@ -54,7 +59,7 @@ func (p *videoPlanner) planTrash(recovery *catalog.VideoRecovery, state *catalog
 	order, lastVersions := markedOrder, map[int64]*mergedVersion{}
 	var last *mergedVersion
 	for _, merged := range versions {
-		if record := merged.getRecord(); record != nil {
+		if record := merged.getLatestRecord(); record != nil {
 			if other := lastVersions[record.FirstCreatedAt.UnixNano()]; other == nil || merged.order > other.order {
 				lastVersions[record.FirstCreatedAt.UnixNano()] = merged
 			}
@@ -78,7 +83,7 @@ func (p *videoPlanner) planTrash(recovery *catalog.VideoRecovery, state *catalog
 	}
 	for _, merged := range lastVersions {
 		record := merged.getLatestRecord()
-		switch isRestored := newest != nil && newest.getRecord() != nil && record.FirstCreatedAt.Equal(newest.getRecord().FirstCreatedAt); {
+		switch isRestored := newest != nil && newest.getRecord() != nil && record.FirstCreatedAt.Equal(newest.getLatestRecord().FirstCreatedAt); {
 		case !merged.isTrashed || isRestored:
 		case !record.Deletion.IsZero():
 			merged.deletion, merged.trashExpiresAt = record.Deletion, record.ExpiresAt

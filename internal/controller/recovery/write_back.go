@@ -145,7 +145,8 @@ func (e *videoEvidence) supersedes(marker *video.Marker) bool {
 		return marker.PatternChange.Order < version.patternChange.Order
 	case len(marker.Record) > 0 && version.record != nil && !version.record.Deletion.IsZero():
 		record, err := catalog.DecodeMarkerRecord(marker)
-		return err != nil || record.Deletion.IsZero() || video.IsLaterCommit(version.record.GetCommitOrder(), record.GetCommitOrder())
+		return err != nil || record.Deletion.IsZero() || record.Deletion.ChangeOrder < version.record.Deletion.ChangeOrder ||
+			video.IsLaterCommit(version.record.GetCommitOrder(), record.GetCommitOrder())
 	default:
 		return len(marker.Record) > 0 && video.IsLaterCommit(version.commitOrder, marker.CommitOrder)
 	}

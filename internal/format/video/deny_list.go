@@ -36,6 +36,8 @@ type DenyList struct {
 	ChangeOrder uint64 `cbor:"5,keyasint,omitempty"`
 	// Site is set in the list of one reserved ID.
 	Site *Site `cbor:"6,keyasint,omitempty"`
+	// Held is stored here, because the ID has no record.
+	Held HeldAvailability `cbor:"7,keyasint,omitzero"`
 }
 
 // DenyEntry hides the files of Pattern, except those of Exceptions. All patterns are in Unicode NFC.
@@ -103,6 +105,30 @@ func (l *DenyList) Hide(patterns []string, isUnverified bool) error {
 	added := newPatternSet(patterns)
 	remaining := slices.DeleteFunc(slices.Clone(l.Entries), func(entry DenyEntry) bool { return added.coversPattern(entry.Pattern) })
 	return l.setEntries(addEntries(remaining, patterns, isUnverified))
+}
+
+// AddHides makes the list hide all files that other does. If that exceeds its limits, it hides every file.
+func (l *DenyList) AddHides(other *DenyList) (isChanged, isFull bool) {
+	if index, found := findEntry(l.Entries, "*"); found && len(l.Entries[index].Exceptions) == 0 {
+		return false, false
+	}
+	entries := slices.Clone(l.Entries)
+	for _, entry := range other.Entries {
+		index, found := findEntry(l.Entries, entry.Pattern)
+		if !found {
+			entries, isChanged = append(entries, entry), true
+			continue
+		}
+		common := slices.DeleteFunc(slices.Clone(entries[index].Exceptions), func(exception string) bool { return !slices.Contains(entry.Exceptions, exception) })
+		if len(common) < len(entries[index].Exceptions) {
+			entries[index].Exceptions, isChanged = common, true
+		}
+	}
+	slices.SortFunc(entries, func(x, y DenyEntry) int { return strings.Compare(x.Pattern, y.Pattern) })
+	if isFull = isChanged && l.setEntries(entries) != nil; isFull {
+		l.Entries = []DenyEntry{{Pattern: "*"}}
+	}
+	return isChanged, isFull
 }
 
 // HideExcept adds unverified entries for the files of patterns that allowed does not select. Unless allowed is empty, the list must be too.

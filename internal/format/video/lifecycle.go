@@ -1,6 +1,7 @@
 package video
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -42,10 +43,47 @@ func (g *LinkGaps) Contains(order uint64) bool {
 type Deletion struct {
 	DeletedAt time.Time `cbor:"1,keyasint"`
 	Actor     Actor     `cbor:"2,keyasint,omitzero"`
+	// RepeatedAt is the time of the last delete that has found the video in the trash.
+	RepeatedAt time.Time `cbor:"3,keyasint,omitzero"`
+	// OtherActor is that of the first such delete with another token than Actor's.
+	OtherActor Actor `cbor:"4,keyasint,omitzero"`
+	// ChangeOrder is that of the last such delete or restriction of the availability, or 0.
+	ChangeOrder uint64 `cbor:"5,keyasint,omitempty"`
 }
+
+// AddDeletes returns d with the deletes of other as repetitions, unless they are earlier and have the same token.
+func (d Deletion) AddDeletes(other Deletion) Deletion {
+	for _, actor := range []Actor{other.Actor, other.OtherActor} {
+		if d.OtherActor == (Actor{}) && actor.TokenName != d.Actor.TokenName {
+			d.OtherActor = actor
+		}
+	}
+	if other.GetLastTime().After(d.GetLastTime()) {
+		d.RepeatedAt = other.GetLastTime()
+	}
+	return d
+}
+
+// Merge returns the earlier of two deletions, either of which may be zero, with the deletes of the other.
+func (d Deletion) Merge(other Deletion) Deletion {
+	if d.IsZero() || !other.IsZero() && other.DeletedAt.Before(d.DeletedAt) {
+		d, other = other, d
+	}
+	d.ChangeOrder = max(d.ChangeOrder, other.ChangeOrder)
+	return d.AddDeletes(other)
+}
+
+// GetLastTime returns that of the last delete.
+func (d Deletion) GetLastTime() time.Time { return cmp.Or(d.RepeatedAt, d.DeletedAt) }
 
 // IsZero reports whether there is no such delete.
 func (d Deletion) IsZero() bool { return d.DeletedAt.IsZero() }
+
+// HeldAvailability is the availability of a video that is in the trash of another cluster only. An upload inherits it until ExpiresAt.
+type HeldAvailability struct {
+	Availability Availability `cbor:"1,keyasint"`
+	ExpiresAt    time.Time    `cbor:"2,keyasint"`
+}
 
 // Actor is the origin of a write. It is zero for the controller and for commands that use the catalog directly.
 type Actor struct {

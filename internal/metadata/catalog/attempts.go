@@ -160,7 +160,10 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 func (s *VideoState) getLastWriteOrder() uint64 {
 	order := s.GetLastOrder()
 	for _, version := range s.Versions {
-		order = max(order, version.GetCommitOrder(), uint64(version.PatternOrder))
+		order = max(order, version.GetCommitOrder(), uint64(version.PatternOrder), version.Deletion.ChangeOrder)
+	}
+	if s.DenyList != nil {
+		order = max(order, s.DenyList.ChangeOrder)
 	}
 	for _, removalOrder := range s.RemovalOrders {
 		order = max(order, removalOrder)

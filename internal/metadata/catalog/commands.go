@@ -214,7 +214,8 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 	if isStaging {
 		prepared.changes = nil
 	}
-	if _, isRemoval := command.Action.(videostate.Remove); !isRemoval { // The batches of a purge must not conflict with uploads.
+	_, isRemoval := command.Action.(videostate.Remove)
+	if !isRemoval { // The batches of a purge must not conflict with uploads.
 		prepared.conditions = s.areUnchanged()
 	}
 	for _, removal := range events.Removals {
@@ -228,7 +229,8 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 		}
 	}
 	s.addRecordWrites(prepared, &next, len(events.Removals) > 0)
-	if _, isDelete := command.Action.(videostate.Delete); isDelete || next.Deletions != s.Deletions { // Each delete writes the key, which guards the video in a rebuild.
+	// Each delete and each change of the trash writes the key, which guards the video in a rebuild and against a concurrent upload.
+	if next.Current == nil && !isRemoval || next.Deletions != s.Deletions {
 		prepared.operations = append(prepared.operations, putDeletions(s.ID, next.Deletions))
 	}
 	if events.RestrictionOrder > 0 {

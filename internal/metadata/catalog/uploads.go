@@ -236,7 +236,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	}
 	prepareCommit := func(ctx context.Context) (next *change, err error) {
 		// The intent is read last: if it is pending, state is not the result of this commit.
-		state, err = shard.readState(ctx, record.ID)
+		state, err = shard.readInheritedState(ctx, record.ID)
 		if currentPatterns = nil; err == nil && state.Current != nil && options.Precondition.IfPublicRevision != "" {
 			currentPatterns = &VersionPatterns{Record: state.Current}
 			currentPatterns.stored, err = shard.readPatterns(ctx, state.Current.Reference())

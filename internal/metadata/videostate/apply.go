@@ -63,9 +63,10 @@ func (t *transition) setCurrent(operation Operation, successor *video.Record, re
 }
 
 // inheritFromCurrent gives successor the next commit order, and what belongs to the video instead of a version.
+// A new video takes only the availability of the one in the trash.
 func (t *transition) inheritFromCurrent(successor *video.Record) {
 	successor.OrderAfter(t.Current, t.Now)
-	if successor.Lifecycle = (video.Lifecycle{}); t.Current != nil {
+	if successor.Lifecycle = (video.Lifecycle{Availability: t.GetAvailability(t.Now)}); t.Current != nil {
 		successor.SourceName, successor.Lifecycle = cmp.Or(successor.SourceName, t.Current.SourceName), t.Current.Lifecycle
 	}
 }

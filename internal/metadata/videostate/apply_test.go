@@ -37,6 +37,7 @@ type history struct {
 	now      time.Time
 	live     *modelVideo
 	versions []*uploadedVersion
+	deleted  []*modelVideo // in the order of their deletes
 	// highestOrder is that of the last marker that has made a version current or deleted the video.
 	highestOrder uint64
 }
@@ -86,6 +87,11 @@ func (h *history) uploadVersion() {
 	upload := videostate.Upload{Record: video.Record{ID: "pilot", Version: video.Version{byte(len(h.versions) + 1)}, CreatedAt: h.drawClock()}, RetainReplacedFor: retention}
 	if h.live == nil {
 		h.live = &modelVideo{}
+		for _, deleted := range h.deleted {
+			if deleted.isTrashed && !deleted.isErased && !deleted.current.isRemoved {
+				h.live.availability = deleted.availability
+			}
+		}
 	}
 	if h.random.IntN(4) == 0 {
 		upload.Period = &video.Period{From: h.now.Add(time.Hour)}
@@ -105,7 +111,7 @@ func (h *history) deleteVideo() {
 	if h.live != nil {
 		require.Equal(h, videostate.EventVideoDeleted, events.Markers[len(events.Markers)-1].Notice.Event)
 		require.Equal(h, action.TrashRetention == 0, len(events.Removals) > 0, "only a delete without the trash destroys files")
-		h.live.isTrashed, h.live.current.isRemoved = true, action.TrashRetention == 0
+		h.live.isTrashed, h.live.current.isRemoved, h.deleted = true, action.TrashRetention == 0, append(h.deleted, h.live)
 	}
 	for _, uploaded := range h.versions {
 		uploaded.video.isErased = uploaded.video.isErased || action.TrashRetention == 0 && len(events.Changes) > 0

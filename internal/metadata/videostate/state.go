@@ -18,6 +18,8 @@ type State struct {
 	// Retained has the replaced and the deleted versions. It may omit those that a command does not name.
 	Retained []*video.Record
 	schema.Deletions
+	// Held is that of the deny list. Only GetAvailability reads it, and no command changes it.
+	Held video.HeldAvailability
 }
 
 // FindRetained returns nil if Retained lacks version.

@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
+)
+
+// GetRestrictions returns all takedowns of the ID.
+func (s *VideoState) GetRestrictions(now time.Time) videostate.Restrictions {
+	denyList := *cmp.Or(s.DenyList, &video.DenyList{})
+	state := videostate.State{Deletions: s.Deletions, Held: denyList.Held}
+	for _, version := range s.Versions {
+		if version == s.GetCurrent() {
+			state.Current = &version.Record
+		} else {
+			state.Retained = append(state.Retained, &version.Record)
+		}
+	}
+	restrictions := state.GetRestrictions(now)
+	restrictions.Removals, restrictions.DenyList = s.RemovalOrders, denyList
+	return restrictions
+}
+
+// ApplyRestrictions adds restrictions to those of id, which need not have a video. It is idempotent. Deleted versions stay in the trash for retainFor.
+func (c *Catalog) ApplyRestrictions(ctx context.Context, id string, restrictions videostate.Restrictions, retainFor time.Duration) (isChanged bool, err error) {
+	err = c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		getHistory(ctx).requiresRange = true
+		stepCount, err := c.applySteps(ctx, id, func(ctx context.Context) (*change, error) {
+			return c.prepareRestrictionStep(ctx, id, restrictions, retainFor)
+		})
+		isChanged = isChanged || stepCount > 0
+		return err
+	})
+	return isChanged, err
+}
+
+// applySteps commits the changes of prepare until it returns nil. It must run within runConfirmed.
+func (c *Catalog) applySteps(ctx context.Context, id string, prepare func(context.Context) (*change, error)) (stepCount int, err error) {
+	for previousCount := -1; stepCount > previousCount && err == nil; {
+		previousCount = stepCount
+		err = c.getShard(id).update(ctx, func(ctx context.Context) (*change, error) {
+			next, err := prepare(ctx)
+			if next != nil {
+				stepCount++
+			}
+			return next, err
+		})
+	}
+	return stepCount, err
+}
+
+// prepareRestrictionStep returns nil once id has all of restrictions.
+func (c *Catalog) prepareRestrictionStep(ctx context.Context, id string, restrictions videostate.Restrictions, retainFor time.Duration) (*change, error) {
+	state, err := c.getShard(id).readAllVersions(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if next, err := c.prepareDenyListStep(ctx, state, &restrictions, retainFor); next != nil || err != nil {
+		return next, err
+	}
+	applied, err := state.prepareCommand(c.newCommand(ctx, videostate.Restrict{Restrictions: restrictions, RetainFor: retainFor}, video.Precondition{}))
+	if next := applied.change; next != nil && applied.Current != nil {
+		patterns, listErr := c.ListPatternMarkers(ctx, applied.Current.Reference())
+		next.markers.Markers = append(patterns, next.markers.Markers...)
+		return next, cmp.Or(listErr, c.getShard(id).addMarkerRepair(ctx, next, applied.Current.Reference()))
+	} else if next != nil || err != nil {
+		return next, err
+	}
+	batches := divideIntoPurgeBatches(state.ListPurgedBy(&restrictions))
+	if len(batches) == 0 {
+		return nil, nil
+	}
+	next, _, err := c.preparePurge(ctx, batches[0], removal{videostate.OperationPurge, c.needsNotices()})
+	return next, err
+}
+
+// prepareDenyListStep adds the hides of restrictions, and its availability if no record can store that.
+func (c *Catalog) prepareDenyListStep(ctx context.Context, state *storedState, restrictions *videostate.Restrictions, retainFor time.Duration) (*change, error) {
+	var list video.DenyList
+	key := formatDenyListKey(state.ID)
+	revision, err := c.getShard(state.ID).ReadValue(ctx, key, &list)
+	if err != nil {
+		return nil, err
+	}
+	hasNewHides, _ := list.AddHides(&restrictions.DenyList)
+	operation := videostate.OperationPublicFiles
+	if !hasNewHides {
+		if !c.Now().Before(list.Held.ExpiresAt) {
+			list.Held = video.HeldAvailability{}
+		}
+		held := list.Held.Availability.Intersect(restrictions.Availability)
+		if held == list.Held.Availability || restrictions.Deletions.GetLastOrder() == 0 || state.Current != nil || len(state.ListTrashEntries(c.Now())) > 0 {
+			return nil, nil
+		}
+		list.Held, operation = video.HeldAvailability{Availability: held, ExpiresAt: c.Now().Add(retainFor)}, videostate.OperationAvailability
+	}
+	if list.Sequence == 0 { // The patterns of the versions may record hides.
+		list.IsIncomplete = restrictions.DenyList.IsIncomplete || len(state.records) > 0
+	}
+	next := c.replaceDenyList(state.ID, &list, getHistory(ctx).incarnation, state.Current, c.needsNotices())
+	next.conditions = append(state.areUnchanged(), kv.HasRevision(key, revision))
+	if state.Current == nil && state.TrashOrder > 0 { // A concurrent upload must read Held again.
+		next.operations = append(next.operations, putDeletions(state.ID, state.Deletions))
+	}
+	next.changes = []videostate.Change{videostate.NewChange(state.ID, operation, state.Current, getActor(ctx), c.Now())}
+	next.changes[0].AddNotices(next.markers.Markers)
+	return next, nil
+}
+
+// readInheritedState is readState with all that State.GetAvailability needs.
+func (s *shard) readInheritedState(ctx context.Context, id string) (*storedState, error) {
+	state, err := s.readState(ctx, id)
+	if err != nil || state.Current != nil || state.TrashOrder == 0 {
+		return state, err
+	}
+	results, err := s.readComplete(ctx, append(listStateReads(id), clientv3.OpGet(schema.ReplacedPrefix+id+"/", clientv3.WithPrefix()), clientv3.OpGet(formatDenyListKey(id)))...)
+	if err != nil {
+		return nil, err
+	}
+	var list video.DenyList
+	if _, err := schema.DecodeOptionalValue(results[3], &list); err != nil {
+		return nil, err
+	}
+	if state, err = decodeState(id, results[:3]...); err == nil {
+		state.Held = list.Held
+	}
+	return state, err
+}
