@@ -26,10 +26,8 @@ import (
 )
 
 const (
-	// With storageNodeCount nodes, most are up while the 12 homes of a version are down.
-	storageNodeCount = 26
-	repairDelay      = 5 * time.Second
-	controllerName   = "controller"
+	repairDelay    = 5 * time.Second
+	controllerName = "controller"
 )
 
 var videoIDs = []string{"a", "b", "c"}
@@ -86,7 +84,7 @@ func startSimulation(t *testing.T, trueTimeOffset, trashRetention time.Duration)
 	for _, id := range videoIDs {
 		s.videos[id] = newVideoModel(id)
 	}
-	s.addStorageNodes(storageNodeCount)
+	s.addStorageNodes(*storageNodeCount)
 	s.startController()
 	s.startGateways()
 	return s

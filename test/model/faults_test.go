@@ -89,7 +89,7 @@ func (s *simulation) setNodeMode(name string, mode cluster.Mode) {
 // replaceNodes adds new nodes and drains the given ones. It removes and destroys those whose drain finishes.
 func (s *simulation) replaceNodes(nodes []*storageNode) {
 	store, ctx := s.store.Connect(), s.t.Context()
-	s.addStorageNodes(max(0, storageNodeCount+len(nodes)-len(s.fleet.nodes)))
+	s.addStorageNodes(max(0, *storageNodeCount+len(nodes)-len(s.fleet.nodes)))
 	if slices.ContainsFunc(s.fleet.nodes, func(node *storageNode) bool { return node.id == 0 }) {
 		return // A drain needs 12 other nodes, and new ones cannot register during a recovery.
 	}

@@ -21,7 +21,9 @@ import (
 var (
 	scheduleCount = flag.Int("schedules", 4, "number of random schedules")
 	firstSeed     = flag.Int("seed", 0, "seed of the first random schedule")
-	shrinks       = flag.Bool("shrink", false, "remove steps from a failing schedule for as long as it fails")
+	// With 26 nodes, most are up while the 12 homes of a version are down. Beyond 52, a video's range is only a part of the cluster.
+	storageNodeCount = flag.Int("storage-nodes", 26, "number of storage nodes at the start")
+	shrinks          = flag.Bool("shrink", false, "remove steps from a failing schedule for as long as it fails")
 )
 
 func TestMain(m *testing.M) {

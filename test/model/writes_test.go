@@ -81,7 +81,7 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 const maxMissedNodes = 27
 
 func needsRange(description string) bool {
-	return slices.Contains([]string{"delete", "purge", "availability"}, strings.Fields(description)[0])
+	return slices.Contains([]string{"delete", "purge", "erasure", "availability"}, strings.Fields(description)[0])
 }
 
 func isNeverRejected(*videoState) bool { return false }

@@ -43,6 +43,7 @@ type nodeTable struct {
 	unlisted       []video.NodeID
 	retired        []video.NodeID
 	isKnownDrained map[video.NodeID]bool
+	mayMissDrain   map[video.NodeID]bool
 	addresses      map[video.NodeID]string
 }
 
@@ -64,14 +65,16 @@ func Attach(store *catalog.Catalog, client *http.Client) *Writer {
 
 // SetNodes replaces the registered nodes.
 func (w *Writer) SetNodes(nodes []cluster.Node) {
-	table := &nodeTable{registered: nodes, ring: NewRing(nodes), removalRing: NewRemovalRing(nodes), addresses: map[video.NodeID]string{}, isKnownDrained: map[video.NodeID]bool{}}
+	table := &nodeTable{registered: nodes, ring: NewRing(nodes), removalRing: NewRemovalRing(nodes), addresses: map[video.NodeID]string{}, isKnownDrained: map[video.NodeID]bool{}, mayMissDrain: map[video.NodeID]bool{}}
 	for _, node := range nodes {
 		if node.Role == cluster.RoleStorage {
 			table.addresses[node.ID] = node.Address
 			if node.Mode == cluster.ModeDraining {
 				table.draining = append(table.draining, node.ID)
 			}
-			if node.Mode == cluster.ModeDrained && !node.MayMissDrain {
+			if node.Mode == cluster.ModeDrained && node.MayMissDrain {
+				table.mayMissDrain[node.ID] = true
+			} else if node.Mode == cluster.ModeDrained {
 				table.isKnownDrained[node.ID] = true
 			}
 			if node.IsUnlisted {
@@ -125,7 +128,7 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
 	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
-		return write.spreadTakedown(ctx, nil)
+		return write.spreadRemoval(ctx)
 	} else if batch.Revision != 0 && !batch.OmitsWitnesses {
 		if err := write.spreadChange(ctx); err != nil {
 			return err

@@ -26,8 +26,10 @@ const (
 	rangeNodeCount  = 52
 	// With maxMissedNodes, any MaxUnreadNodes+1 nodes suffice for a removal in a cluster of up to 32.
 	maxMissedNodes = 27
-	// MinReadNodes allows for 8 nodes that have left the writer's range without their own knowledge.
-	MinReadNodes = maxMissedNodes + 1 + 8
+	// maxExcusedNodes may be missed in addition, if they have been drained or removed without their own knowledge.
+	maxExcusedNodes = 8
+	// MinReadNodes is more than any write misses.
+	MinReadNodes = maxMissedNodes + maxExcusedNodes + 1
 )
 
 // GetPartition returns the partition of videoID.
@@ -66,7 +68,7 @@ func (r RemovalRing) listRange(partition int, displacesOthers func(video.NodeID)
 // HasQuorumInEveryRange reports whether any MinReadNodes nodes of any range include a holder.
 func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder func(video.NodeID) bool) bool {
 	for partition := range PartitionCount {
-		if len(slices.DeleteFunc(r.ListRange(partition, limit), isHolder)) > maxMissedNodes {
+		if len(slices.DeleteFunc(r.ListRange(partition, limit), isHolder)) >= MinReadNodes {
 			return false
 		}
 	}
@@ -75,61 +77,92 @@ func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder 
 
 // spreadTakedown returns nil once every gateway without metadata would learn of write, or stop serving. Such a gateway counts no node in isIgnored.
 func (w *quorumWrite) spreadTakedown(ctx context.Context, isIgnored map[video.NodeID]bool) error {
-	nodes := slices.DeleteFunc(w.listRange(), func(id video.NodeID) bool { return isIgnored[id] })
-	if missedCount := w.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
+	nodes := slices.DeleteFunc(w.listRange(true), func(id video.NodeID) bool { return isIgnored[id] })
+	limit := w.getMissedLimit(nodes)
+	if missedCount := w.writeToRange(ctx, nodes, limit); missedCount > limit {
 		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)",
-			catalog.ErrTooFewInRange, missedCount, w.VideoID, maxMissedNodes, RetirementDelay)
-	} else if quorum := w.describeRetiredQuorum(nil); quorum != "" {
+			catalog.ErrTooFewInRange, missedCount, w.VideoID, limit, RetirementDelay)
+	} else if quorum := w.describeRetiredQuorum(); quorum != "" {
 		return fmt.Errorf("%w (the takedown of video %q has taken effect, except on %s)", catalog.ErrTooFewInRange, w.VideoID, quorum)
 	}
 	return nil
 }
 
+// spreadRemoval is spreadTakedown, but keeps a commit pending while the nodes that lack it are enough for a start without metadata.
+func (w *quorumWrite) spreadRemoval(ctx context.Context) error {
+	err := w.spreadTakedown(ctx, nil)
+	if err == nil || w.Revision == 0 {
+		return err
+	}
+	if missedCount := len(w.selectMissedNodes(w.listChangeRange())); missedCount >= MinReadNodes {
+		return w.newPendingError(missedCount, MinReadNodes-1)
+	}
+	return err
+}
+
 // spreadChange returns nil once a start without metadata would learn of the write. Until then it stays pending.
-// Such a start counts no node that knows of its drain. Only a new version waits for the leased nodes: a takedown must apply at once, and spreadTakedown counts them.
 func (w *quorumWrite) spreadChange(ctx context.Context) error {
-	nodes := slices.DeleteFunc(w.listRange(), func(id video.NodeID) bool { return w.isKnownDrained[id] || !w.AddsVersion && w.leased.Contains(id) })
-	if missedCount := w.writeToRange(ctx, nodes); missedCount > maxMissedNodes {
-		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, missedCount, w.VideoID, maxMissedNodes)
+	nodes := w.listChangeRange()
+	limit := w.getMissedLimit(nodes)
+	if missedCount := w.writeToRange(ctx, nodes, limit); missedCount > limit {
+		return w.newPendingError(missedCount, limit)
 	}
 	return nil
 }
 
-// CheckNewVersion returns an error while a gateway could prove the previous state of the video current with the answers of retired nodes.
+func (w *quorumWrite) newPendingError(missedCount, limit int) error {
+	return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, missedCount, w.VideoID, limit)
+}
+
+// listChangeRange returns the nodes that a start without metadata may count, which excludes those that know of their drain.
+// Only a new version waits for the leased nodes: a takedown must apply at once, and spreadTakedown counts them.
+func (w *quorumWrite) listChangeRange() []video.NodeID {
+	return slices.DeleteFunc(w.listRange(w.AddsVersion), func(id video.NodeID) bool { return w.isKnownDrained[id] })
+}
+
+// countDepartedNodes counts those of nodes that were drained or removed without their own knowledge.
+func (w *quorumWrite) countDepartedNodes(nodes []video.NodeID) (count int) {
+	for _, id := range nodes {
+		if w.mayMissDrain[id] || w.leased.Contains(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// getMissedLimit returns how many of nodes may lack a write. It excuses departed nodes only as far as MaxUnreadNodes others could otherwise not fail.
+func (w *quorumWrite) getMissedLimit(nodes []video.NodeID) int {
+	return min(max(w.countDepartedNodes(nodes)+MaxUnreadNodes, maxMissedNodes), maxMissedNodes+maxExcusedNodes)
+}
+
+// CheckNewVersion returns an error while a gateway could prove the previous state of the video current with the answers of departed nodes.
 // No marker can reach such a gateway. A committed write would make its video, the listing and backups unavailable for that time.
 func (w *Writer) CheckNewVersion(batch catalog.MarkerBatch) error {
 	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load()}
-	var rangeIDs []video.NodeID
-	if write.leased = w.listLeasedNodes(write.nodeTable); len(write.leased) > maxMissedNodes && !batch.OmitsWitnesses {
-		rangeIDs = write.listRange()
-	}
-	if quorum := write.describeRetiredQuorum(rangeIDs); quorum != "" {
+	write.leased = w.listLeasedNodes(write.nodeTable)
+	if quorum := write.describeRetiredQuorum(); quorum != "" {
 		return fmt.Errorf("%w: video %q accepts no new version, which would not reach %s", kv.ErrUnavailable, batch.VideoID, quorum)
+	} else if batch.OmitsWitnesses || len(write.leased)+len(write.mayMissDrain) < MinReadNodes {
+		return nil
+	}
+	if count := write.countDepartedNodes(write.listRange(true)); count >= MinReadNodes {
+		return fmt.Errorf("%w: video %q accepts no new version, which would not reach a gateway that is cut off together with the %d nodes of its range that were down at their drain: "+
+			"undrain them once they return, or repeat the request %s after their removal", kv.ErrUnavailable, batch.VideoID, count, RetirementDelay)
 	}
 	return nil
 }
 
-// describeRetiredQuorum returns "" unless the leased nodes may be a quorum of the cluster, or are more of rangeIDs than a write may miss.
-func (w *quorumWrite) describeRetiredQuorum(rangeIDs []video.NodeID) string {
-	var lost, inRange []cluster.RetiredNode
-	for id, node := range w.leased {
-		if node.MayFormQuorum {
-			lost = append(lost, node)
-		}
-		if slices.Contains(rangeIDs, id) {
-			inRange = append(inRange, node)
-		}
-	}
-	quorum := lost
-	if len(inRange) > maxMissedNodes {
-		quorum = inRange
-	} else if len(lost) < video.TotalFragments-MaxUnreadNodes { // That is the smallest quorum of a cluster with a video.
-		return ""
-	}
+// describeRetiredQuorum returns "" unless the leased nodes may be a quorum of the cluster.
+func (w *quorumWrite) describeRetiredQuorum() string {
 	var names []string
 	var retiredAt int64
-	for _, node := range quorum {
-		names, retiredAt = append(names, node.Name), max(retiredAt, node.RetiredAt)
+	for _, node := range w.leased {
+		if node.MayFormQuorum {
+			names, retiredAt = append(names, node.Name), max(retiredAt, node.RetiredAt)
+		}
+	}
+	if len(names) < video.TotalFragments-MaxUnreadNodes { // That is the smallest quorum of a cluster with a video.
+		return ""
 	}
 	slices.Sort(names)
 	return fmt.Sprintf("a gateway that may be cut off together with the %d retired nodes %.200s: repeat the request once they return, or from %s",
@@ -148,38 +181,53 @@ func (w *Writer) listLeasedNodes(table *nodeTable) cluster.RetiredNodes {
 }
 
 // listRange includes the nodes that only a roster names, because a catalog that is being rebuilt may lack any number.
-// The leased nodes displace no others.
-func (w *quorumWrite) listRange() []video.NodeID {
+// With includesLeased, it is the range from before their removal, and the nodes that were added since. No later range has more nodes without
+// the write, because each removal replaces one of those by another node (journal/bugs/removed_zone_blocks_writes.md).
+func (w *quorumWrite) listRange(includesLeased bool) []video.NodeID {
 	ring, unregistered := w.removalRing, map[video.NodeID]cluster.Node{}
-	for id := range w.leased {
-		unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
-	}
 	for _, result := range w.stored {
 		for _, id := range result.response.RosterNodes {
-			if _, isRegistered := w.addresses[id]; !isRegistered {
+			if _, isRegistered := w.addresses[id]; !isRegistered && !w.leased.Contains(id) {
 				unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
 			}
+		}
+	}
+	limit := w.getRosterLimit()
+	for id, node := range w.leased {
+		if !includesLeased {
+			break
+		}
+		unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
+		if node.RosterLimit > 0 && limit.Includes(node.RosterLimit) {
+			limit = registry.RosterLimit(node.RosterLimit)
 		}
 	}
 	if len(unregistered) > 0 {
 		ring = NewRemovalRing(slices.AppendSeq(slices.Clone(w.registered), maps.Values(unregistered)))
 	}
-	limit := w.getRosterLimit()
-	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool { return limit.Includes(id) && !w.leased.Contains(id) })
+	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool {
+		node, isLeased := w.leased[id]
+		return limit.Includes(id) && (!isLeased || node.RosterLimit > 0) // Without its limit, later nodes may have shortened the range already.
+	})
 }
 
-// writeToRange stores the markers on all but maxMissedNodes of nodes if it can, and returns how many lack them.
-func (w *quorumWrite) writeToRange(ctx context.Context, nodes []video.NodeID) (missedCount int) {
+// selectMissedNodes removes those that have stored the markers from nodes.
+func (w *quorumWrite) selectMissedNodes(nodes []video.NodeID) []video.NodeID {
+	return slices.DeleteFunc(nodes, func(node video.NodeID) bool {
+		return slices.ContainsFunc(w.stored, func(result nodeResult) bool { return result.node == node })
+	})
+}
+
+// writeToRange stores the markers on all but limit of nodes if it can, and returns how many lack them.
+func (w *quorumWrite) writeToRange(ctx context.Context, nodes []video.NodeID, limit int) (missedCount int) {
 	hedge, timeout := time.After(hedgeInterval), time.After(writeTimeout)
 	for missed, spareCount := nodes, MaxUnreadNodes; ; {
-		missed = slices.DeleteFunc(missed, func(node video.NodeID) bool {
-			return slices.ContainsFunc(w.stored, func(result nodeResult) bool { return result.node == node })
-		})
-		if len(missed) <= maxMissedNodes {
+		missed = w.selectMissedNodes(missed)
+		if len(missed) <= limit {
 			return len(missed)
 		}
 		for _, node := range missed {
-			if w.pendingCount < len(missed)-maxMissedNodes+spareCount {
+			if w.pendingCount < len(missed)-limit+spareCount {
 				w.callNode(ctx, video.Copy{Node: node, Fragment: video.NoFragment})
 			}
 		}

@@ -227,6 +227,11 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 // the markers beside the fragments do not imply: deletions, purges, rollbacks, public files, hidings and notices.
 func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool, visit func(id string, markers []video.Marker)) error {
 	shard := c.shards[shardIndex]
+	// With a history, the reads publish no pending write. It may wait for the very nodes whose drain needs this scan.
+	ctx, err := withHistory(ctx, shard.readCompleteWithRevision)
+	if err != nil {
+		return err
+	}
 	ids, err := shard.findVideoIDs(ctx, schema.PublicPrefix, schema.ReplacedPrefix, schema.DeletionPrefix)
 	if err != nil {
 		return err

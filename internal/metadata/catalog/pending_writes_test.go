@@ -253,3 +253,24 @@ func TestControllerPublishesAnAbandonedDeleteAndItsPurges(t *testing.T) {
 		require.Equal(f, catalog.EventVersionPurged, f.markers[1].Notice.Event)
 	})
 }
+
+func TestErasureIsNotAcknowledgedBeforeTheDeleteHasReachedItsRange(t *testing.T) {
+	runWithPendingFixture(t, func(f *pendingFixture) {
+		f.writer.SetTrashRetention(time.Hour)
+		f.writer.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error { return catalog.ErrTooFewInRange })
+		f.failDelete()
+		require.ErrorIs(f, getError(f.writer.EraseTrash(f.Context(), "pilot")), catalog.ErrTooFewInRange)
+		require.NoError(f, getError(f.reader.EraseTrash(f.Context(), "pilot")))
+	})
+}
+
+// Only a drain and a removal can end a write that waits for dead nodes.
+func TestPendingWriteDoesNotStopTheScanOfADrain(t *testing.T) {
+	runWithPendingFixture(t, func(f *pendingFixture) {
+		f.failDelete()
+		var visited []string
+		isSelected := func(string) bool { return true }
+		require.NoError(f, f.writer.ScanWitnessMarkers(f.Context(), 0, isSelected, func(id string, _ []video.Marker) { visited = append(visited, id) }))
+		require.Contains(f, visited, "pilot")
+	})
+}

@@ -136,7 +136,7 @@ func newVersionCurrentError(current *video.Record) error {
 
 // purgeOnce takes effect with its first batch, which is conditional on the current record that selectRecords has seen.
 func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, selectRecords func(*storedState) ([]*video.Record, error)) error {
-	if current := getHistory(ctx); current != nil && !purge.IsErasure {
+	if current := getHistory(ctx); current != nil {
 		current.requiresRange = true
 	}
 	var purged []*video.Record

@@ -220,7 +220,7 @@ func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDi
 // completeWrite also repeats the markers, because a gateway of v0.7.0 stores a receipt without a pending write.
 func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
 	getHistory(ctx).requiresHideRange = receipt.IsFileEdit || receipt.HidingID != nil
-	switch getHistory(ctx).requiresRange = receipt.IsDelete || receipt.Purge != nil && !receipt.Purge.IsErasure || receipt.RequiresRange; {
+	switch getHistory(ctx).requiresRange = receipt.IsDelete || receipt.Purge != nil || receipt.RequiresRange; {
 	case receipt.IsComplete:
 		return nil
 	case receipt.IsDelete:

@@ -77,10 +77,12 @@ func (r *Registry) LoadRetiredNodes(ctx context.Context) error {
 func (r *Registry) addRetirement(ctx context.Context, next *kv.Change, state *controlState, node cluster.Node, isLost bool) error {
 	key := formatRetiredNodeKey(node.ID)
 	_, revision, err := r.shard.ReadRawValue(ctx, key)
-	if next.Conditions = append(next.Conditions, kv.HasRevision(key, revision)); revision == 0 {
-		retired := cluster.RetiredNode{Name: node.Name, Incarnation: state.Fence.Incarnation, RetiredAt: r.store.Now().Unix(), IsLost: isLost, MayAnswer: node.MayMissDrain}
-		next.Operations = append(next.Operations, clientv3.OpPut(key, schema.EncodeValue(retired)))
+	if next.Conditions = append(next.Conditions, kv.HasRevision(key, revision)); err != nil || revision != 0 {
+		return err
 	}
+	retired := cluster.RetiredNode{Name: node.Name, Incarnation: state.Fence.Incarnation, RetiredAt: r.store.Now().Unix(), IsLost: isLost, MayAnswer: node.MayMissDrain}
+	_, err = r.shard.ReadValue(ctx, schema.RosterLimitKey, &retired.RosterLimit)
+	next.Operations = append(next.Operations, clientv3.OpPut(key, schema.EncodeValue(retired)))
 	return err
 }
 

@@ -17,6 +17,8 @@ type RetiredNode struct {
 	MayAnswer bool `cbor:"5,keyasint,omitempty"`
 	// MayFormQuorum means that so few nodes have survived the loss that such a gateway needs no answer from any of them.
 	MayFormQuorum bool `cbor:"6,keyasint,omitempty"`
+	// RosterLimit is the catalog's at the retirement. Such a gateway may not learn of the nodes above it. v0.8.0 has left it 0.
+	RosterLimit video.NodeID `cbor:"7,keyasint,omitempty"`
 }
 
 // RetiredNodes is a set that only grows.

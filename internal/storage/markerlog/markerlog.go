@@ -23,7 +23,11 @@ import (
 	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
-const fileName = "markers.log"
+const (
+	fileName = "markers.log"
+	// minDoubledBytes is the size below which a log does not count as doubled.
+	minDoubledBytes = 1 << 20
+)
 
 // Log is safe for concurrent use. It keeps no file open, so its disk can be replaced at any time.
 type Log struct {
@@ -34,6 +38,8 @@ type Log struct {
 	unsynced            atomic.Pointer[SyncGroup]
 	// writtenSize is the size of the file after the last append or compaction.
 	writtenSize atomic.Int64
+	// baseSize is the size of the file after the last attempt to compact it, or else after the first append.
+	baseSize atomic.Int64
 	// isLossRecorded means that an append since the last sync has written a damage marker, which replaces the size file's evidence.
 	isLossRecorded atomic.Bool
 	// isEntrySynced means that the file has been neither created nor replaced since the last fsync of its directory.
@@ -86,6 +92,7 @@ func (l *Log) writeLines(file *os.File, lines []byte, writtenAt int64) error {
 	}
 	if _, err = file.Write(lines); err == nil {
 		l.writtenSize.Store(info.Size() + int64(len(lines)))
+		l.baseSize.CompareAndSwap(0, l.writtenSize.Load())
 		l.isLossRecorded.CompareAndSwap(false, isTruncated)
 	}
 	return err
@@ -163,9 +170,15 @@ func (l *Log) readFile(ctx context.Context, read func(file io.Reader, size int64
 	return read(file, info.Size(), !isIntact)
 }
 
+// HasDoubled reports whether appends have doubled the log since the last call of Compact. Each drain repeats many markers.
+func (l *Log) HasDoubled() bool {
+	return l.writtenSize.Load() > max(2*l.baseSize.Load(), minDoubledBytes)
+}
+
 // Compact atomically removes repeated markers, and those for which isObsolete is true. It replaces damaged lines by one
 // marker that has only the time now. Appends wait only while it copies the lines that were added meanwhile. Calls must not be concurrent.
 func (l *Log) Compact(ctx context.Context, now time.Time, isObsolete func(*video.Marker) bool) error {
+	defer func() { l.baseSize.Store(l.writtenSize.Load()) }()
 	return l.readFile(ctx, func(source io.Reader, size int64, hasLostLines bool) error {
 		if size == 0 {
 			return nil // If the file is absent, source would not yield concurrent appends.

@@ -17,7 +17,6 @@ const (
 	snapshotIdleTimeout = time.Minute
 	// maxPageBytes keeps a response well within the limit of a control message.
 	maxPageBytes = 16 << 20
-	chunkBytes   = 64 << 10
 )
 
 // snapshot holds all markers of the node, about 230 bytes each, so that a pass reads each log once.
@@ -83,6 +82,7 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 	rebuiltIncarnation := new(s.readRoster()).GetRebuiltIncarnation()
 	// isRosterUnconfirmed means that the roster of the scanned disk is from v0.6.0, or precedes the incarnation of a scanned marker.
 	var isRosterUnconfirmed bool
+	builder := newSnapshotBuilder(result)
 	addMarker := func(marker *video.Marker) {
 		if marker.Incarnation == nil {
 			result.mayHaveOutdatedRoster = result.mayHaveOutdatedRoster || isRosterUnconfirmed
@@ -94,18 +94,23 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 			result.reservedIncarnations[marker.ReservingHistory] = max(result.reservedIncarnations[marker.ReservingHistory], *marker.Incarnation)
 			return
 		}
+		isMove := marker.IsMove
 		marker.IsDiscarded, marker.IsMove = request.DiscardedLogs.Contains(marker), false
 		if marker.TakedownAfter != nil {
 			result.lastIncarnation = max(result.lastIncarnation, *marker.TakedownAfter+1)
 		}
 		if used := marker.Request; used != nil && !marker.IsDiscarded && used.UsedAt >= minRequestTime {
-			result.addMarker(&video.Marker{Key: video.CopyKey{Fragment: video.NoFragment}, VideoID: marker.VideoID, Request: used})
+			builder.addDistinctMarker(&video.Marker{Key: video.CopyKey{Fragment: video.NoFragment}, VideoID: marker.VideoID, Request: used})
 		}
 		if !marker.HasOnlyRequest() && (!marker.IsDiscarded || s.isStored(marker.Key)) {
 			if marker.Request = nil; marker.Incarnation != nil && (*marker.Incarnation <= rebuiltIncarnation || len(marker.Record) == 0) {
 				marker.Incarnation = nil
 			}
-			result.addMarker(marker)
+			if isMove { // A fragment may return to a node, so the order of equal moves matters.
+				builder.addMarker(marker)
+			} else {
+				builder.addDistinctMarker(marker)
+			}
 		}
 	}
 	for diskIndex, state := range s.config.GetDiskStates() {
@@ -131,20 +136,11 @@ func (s *snapshot) hasDiscarded(logs cluster.DiscardedLogs) bool {
 		!slices.ContainsFunc(slices.Concat(s.discardedLogs, logs), func(log cluster.DiscardedLog) bool { return log.Incarnation > s.firstIncarnation })
 }
 
-func (s *snapshot) addMarker(marker *video.Marker) {
-	last := len(s.chunks) - 1
-	if last < 0 || len(s.chunks[last])+marker.EstimateEncodedBytes() > chunkBytes {
-		s.chunks, last = append(s.chunks, make([]byte, 0, chunkBytes)), last+1
-	}
-	s.chunks[last] = marker.AppendPacked(s.chunks[last])
-	s.markerCount++
-}
-
 func (s *snapshot) getPartition(partition, partitionCount int) []video.PackedMarker {
 	if s.partitionCount != partitionCount {
 		s.byPartition, s.partitionCount = map[int][]video.PackedMarker{}, partitionCount
 		for _, chunk := range s.chunks {
-			_ = video.SplitPackedMarkers(chunk, func(marker video.PackedMarker) { // addMarker has written valid lengths.
+			_ = video.SplitPackedMarkers(chunk, func(marker video.PackedMarker) { // The builder has written valid lengths.
 				index := int(marker.HashVideoID() % uint64(partitionCount))
 				s.byPartition[index] = append(s.byPartition[index], marker)
 			})

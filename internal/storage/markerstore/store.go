@@ -25,7 +25,10 @@ import (
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
-const compactionInterval = 24 * time.Hour
+const (
+	compactionInterval = 24 * time.Hour
+	sizeCheckInterval  = 10 * time.Second
+)
 
 var errNoWritableDisk = errors.New("no disk is writable")
 
@@ -161,14 +164,22 @@ func (s *Store) Run(ctx context.Context) {
 		go func() {
 			s.removals.initializeRoster(log.ReadRoster())
 			log.ReserveSpace()
-			for wait.Sleep(ctx, compactionInterval) {
-				if err := s.compactLog(ctx, log); err != nil && ctx.Err() == nil {
-					s.config.Logger.Warn("marker log maintenance failed", "directory", s.config.Directories[diskIndex], "error", err)
-				}
-			}
+			s.runCompactions(ctx, diskIndex)
 		}()
 	}
 	wait.Repeat(ctx, snapshotIdleTimeout, func() { s.releaseIdleSnapshot(ctx) })
+}
+
+func (s *Store) runCompactions(ctx context.Context, diskIndex int) {
+	for log, compactedAt := s.logs[diskIndex], time.Now(); wait.Sleep(ctx, sizeCheckInterval); {
+		if !log.HasDoubled() && time.Since(compactedAt) < compactionInterval {
+			continue
+		}
+		if err := s.compactLog(ctx, log); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("marker log maintenance failed", "directory", s.config.Directories[diskIndex], "error", err)
+		}
+		compactedAt = time.Now()
+	}
 }
 
 func (s *Store) isStored(key video.CopyKey) bool {
