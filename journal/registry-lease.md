@@ -41,3 +41,7 @@ Its side cannot tell that from an outage, and no message crosses, so only a leas
 
 The takedown is committed and applied by every other gateway; only its answer is 503. With so few survivors no earlier video is readable, and the wait ends when the nodes return.
 Uploads do not wait, since the library must be stored again. `TestRemovalAndEvidenceExcludeEachOtherAfterRunningNodesAreDeclaredLost` fails without either half.
+
+## Later
+
+The figure of 0.2% did not hold for the code, which lengthened a range by its leased nodes. [removed_zone_blocks_writes](bugs/removed_zone_blocks_writes.md) has the present rule.

@@ -114,6 +114,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The purge hook fails, so a CDN may still serve deleted videos."
+      - alert: VodstorePurgeEventsLate
+        expr: max(vodstore_gateway_purge_backlog_age_seconds) > 120
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A purge event has been undelivered for {{ $value | humanizeDuration }}, so a CDN may still serve deleted videos."
       - alert: VodstoreCertificateExpiring
         expr: min(vodstore_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

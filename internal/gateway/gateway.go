@@ -157,6 +157,8 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if config.PurgeURL != "" {
 		hook := takedown.NewPurgeHook(store, config.PurgeURL, process.Logger, g.metrics.purgeFailures.Inc)
+		g.rest.Admin.ListPurgeConditions = hook.ListConditions
+		g.metrics.purgeHook.Store(hook)
 		group.Go(func() error {
 			g.runPurgeHook(ctx, hook)
 			return nil

@@ -38,6 +38,9 @@ func (s *Server) loadStatus(ctx context.Context, timeout time.Duration) (*api.St
 	if s.ListSiteConditions != nil {
 		conditions = append(conditions, s.ListSiteConditions()...)
 	}
+	if s.ListPurgeConditions != nil {
+		conditions = append(conditions, s.ListPurgeConditions()...)
+	}
 	status.Health = control.NewHealth(append(conditions, status.Health.Conditions...))
 	status.Health.Leaderless, status.Health.CatalogUnavailable = err != nil, !hasQuorum
 	return status, err

@@ -20,4 +20,6 @@ type Server struct {
 	Videos  *service.Service
 	// ListSiteConditions returns those of a standby and of the mirrors.
 	ListSiteConditions func() []api.Condition
+	// ListPurgeConditions is nil without a purge hook.
+	ListPurgeConditions func() []api.Condition
 }

@@ -164,3 +164,14 @@ func TestDeleteIsInvisibleWhileRemovedNodesMayFormAQuorum(t *testing.T) {
 		t.Skip("known issue cut_off_gateway_misses_takedown: the delete is visible, while a gateway that is cut off with the removed nodes serves the video")
 	}
 }
+
+// Nothing shows before the commit that the nodes are dead.
+func TestOverwriteBeforeTheDrainOfItsRangeIsRefusedOrPublished(t *testing.T) {
+	isDead := func(id video.NodeID) bool { return id > 13 }
+	batch := catalog.MarkerBatch{VideoID: "film", Revision: 10, Markers: []video.Marker{{VideoID: "film"}}, AddsVersion: true}
+	isCommitted := markers.NewWriter(nil, createNodes(49)).CheckNewVersion(batch) == nil
+	if err := newZoneWriter(49, 49, isDead, isDead).Write(t.Context(), batch); isCommitted && err != nil {
+		require.ErrorIs(t, err, catalog.ErrTooFewMarkers)
+		t.Skip("known issue overwrite_stays_pending: the write stays pending for the lease of the removed nodes")
+	}
+}

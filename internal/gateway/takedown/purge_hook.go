@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,8 +24,11 @@ const (
 	purgePollInterval = time.Second
 	purgeTimeout      = 10 * time.Second
 	maxRetryDelay     = 5 * time.Minute
-	// maxClaimCount bounds the notices of one shard that a gateway handles at a time.
-	maxClaimCount = 16
+	// A gateway handles maxClaimCount notices at a time, divided among the shards, but at least maxBurstCount of each.
+	maxClaimCount = 512
+	// maxBurstCount bounds the posts of one shard that began within burstDuration and have no answer. Only a slow receiver thus gets more at a time.
+	maxBurstCount = 16
+	burstDuration = 50 * time.Millisecond
 )
 
 // PurgeHook posts each takedown to a URL, at least once. The notices are in the catalog, so any
@@ -35,13 +39,22 @@ type PurgeHook struct {
 	logger    *slog.Logger
 	onFailure func()
 	client    http.Client
+	// oldestNoticeTimes has the last result of FindOldestNoticeTime for each shard, in Unix seconds, or 0.
+	oldestNoticeTimes []atomic.Int64
+}
+
+// shardDeliveries bounds the notices of one shard that are in progress.
+type shardDeliveries struct {
+	shardIndex, slotCount int
+	slots, burst          *semaphore.Weighted
+	group                 *sync.WaitGroup
 }
 
 // NewPurgeHook also makes the takedowns of store write notices.
 func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, onFailure func()) *PurgeHook {
 	store.EnablePurgeNotices(catalog.PurgeDelay)
 	return &PurgeHook{
-		catalog: store, url: url, logger: logger, onFailure: onFailure,
+		catalog: store, url: url, logger: logger, onFailure: onFailure, oldestNoticeTimes: make([]atomic.Int64, store.ShardCount()),
 		// A redirect would turn the POST into a GET, whose success means nothing.
 		client: http.Client{Timeout: purgeTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
@@ -50,22 +63,31 @@ func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, onFai
 // Run delivers notices until ctx ends. The shards share nothing, so none delays another.
 func (h *PurgeHook) Run(ctx context.Context) {
 	var group sync.WaitGroup
+	slotCount := max(maxClaimCount/h.catalog.ShardCount(), maxBurstCount)
 	for shardIndex := range h.catalog.ShardCount() {
-		slots := semaphore.NewWeighted(maxClaimCount)
-		group.Go(func() {
-			wait.Repeat(ctx, purgeTimeout, func() { h.publishPendingWrites(ctx, shardIndex) })
-		})
-		group.Go(func() {
-			wait.Repeat(ctx, purgePollInterval, func() { _ = h.catalog.AppendNewChanges(ctx, shardIndex) }) // The next poll repeats what fails.
-		})
-		group.Go(func() {
-			wait.Repeat(ctx, purgePollInterval, func() { h.claimLoggedNotices(ctx, shardIndex, slots, &group) })
-		})
-		group.Go(func() {
-			wait.Repeat(ctx, purgePollInterval, func() { h.claimDueNotices(ctx, shardIndex, slots, &group) })
-		})
+		deliveries := &shardDeliveries{shardIndex, slotCount, semaphore.NewWeighted(int64(slotCount)), semaphore.NewWeighted(maxBurstCount), &group}
+		startLoop := func(task string, interval time.Duration, step func() error) {
+			group.Go(func() { h.repeatStep(ctx, task, shardIndex, interval, step) })
+		}
+		startLoop("publish pending writes", purgeTimeout, func() error { return h.publishPendingWrites(ctx, shardIndex) })
+		startLoop("append to the change log", purgePollInterval, func() error { return h.catalog.AppendNewChanges(ctx, shardIndex) })
+		startLoop("claim new events", purgePollInterval, func() error { return h.claimLoggedNotices(ctx, deliveries) })
+		startLoop("claim queued events", purgePollInterval, func() error { return h.claimDueNotices(ctx, deliveries) })
+		startLoop("find the oldest event", backlogPollInterval, func() error { return h.updateBacklog(ctx, shardIndex) })
 	}
 	group.Wait()
+}
+
+// repeatStep logs the first of consecutive failures.
+func (h *PurgeHook) repeatStep(ctx context.Context, task string, shardIndex int, interval time.Duration, step func() error) {
+	hasFailed := false
+	wait.Repeat(ctx, interval, func() {
+		err := step()
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			h.logger.Warn("a task of the purge hook failed and will be repeated", "task", task, "shard", shardIndex, "error", err)
+		}
+		hasFailed = err != nil
+	})
 }
 
 func getRetryDelay(attemptCount int) time.Duration {
@@ -73,55 +95,63 @@ func getRetryDelay(attemptCount int) time.Duration {
 }
 
 // publishPendingWrites lets the writes of dead gateways enter the change log while no controller leads.
-func (h *PurgeHook) publishPendingWrites(ctx context.Context, shardIndex int) {
-	isPending, _ := h.catalog.ListPendingVideos(ctx, shardIndex) // The next poll repeats what fails.
+func (h *PurgeHook) publishPendingWrites(ctx context.Context, shardIndex int) error {
+	isPending, err := h.catalog.ListPendingVideos(ctx, shardIndex)
 	var publications errgroup.Group
-	publications.SetLimit(maxClaimCount)
+	publications.SetLimit(maxBurstCount)
 	for id := range isPending {
 		publications.Go(func() error { return h.catalog.PublishPendingWrites(ctx, id) })
 	}
-	_ = publications.Wait()
+	return errors.Join(err, publications.Wait())
 }
 
 // claimLoggedNotices is claimDueNotices for first attempts, which it takes from the change log in batches.
-func (h *PurgeHook) claimLoggedNotices(ctx context.Context, shardIndex int, slots *semaphore.Weighted, group *sync.WaitGroup) {
-	for hasMore := true; hasMore && slots.Acquire(ctx, 1) == nil; {
+func (h *PurgeHook) claimLoggedNotices(ctx context.Context, deliveries *shardDeliveries) (err error) {
+	for hasMore := true; hasMore && deliveries.slots.Acquire(ctx, 1) == nil; {
 		slotCount := 1
-		for slotCount < maxClaimCount && slots.TryAcquire(1) {
+		for slotCount < deliveries.slotCount && deliveries.slots.TryAcquire(1) {
 			slotCount++
 		}
 		var notices []*catalog.PurgeNotice
-		notices, hasMore, _ = h.catalog.ClaimLoggedNotices(ctx, shardIndex, slotCount, getRetryDelay(1))
-		slots.Release(int64(max(0, slotCount-len(notices))))
+		notices, hasMore, err = h.catalog.ClaimLoggedNotices(ctx, deliveries.shardIndex, slotCount, getRetryDelay(1))
+		deliveries.slots.Release(int64(max(0, slotCount-len(notices))))
 		for index, notice := range notices {
-			if index < slotCount || slots.Acquire(ctx, 1) == nil { // A write may have several.
-				h.startDelivery(ctx, notice, slots, group)
+			if index < slotCount || deliveries.slots.Acquire(ctx, 1) == nil { // A write may have several.
+				h.startDelivery(ctx, notice, deliveries)
 			}
 		}
 	}
+	return err
 }
 
-// startDelivery releases one of slots when it ends.
-func (h *PurgeHook) startDelivery(ctx context.Context, notice *catalog.PurgeNotice, slots *semaphore.Weighted, group *sync.WaitGroup) {
-	group.Go(func() {
-		defer slots.Release(1)
-		_ = h.handleNotice(ctx, notice) // After an error it becomes due again.
+// startDelivery releases one of the slots when it ends.
+func (h *PurgeHook) startDelivery(ctx context.Context, notice *catalog.PurgeNotice, deliveries *shardDeliveries) {
+	deliveries.group.Go(func() {
+		defer deliveries.slots.Release(1)
+		if deliveries.burst.Acquire(ctx, 1) != nil {
+			return
+		}
+		leaveBurst := sync.OnceFunc(func() { deliveries.burst.Release(1) })
+		defer leaveBurst()
+		defer time.AfterFunc(burstDuration, leaveBurst).Stop()
+		_ = h.handleNotice(ctx, notice) // After an error it becomes due again, and counts toward the backlog.
 	})
 }
 
-// claimDueNotices handles each queued notice in a goroutine of group. It takes a slot first, so that no claim expires unused.
-func (h *PurgeHook) claimDueNotices(ctx context.Context, shardIndex int, slots *semaphore.Weighted, group *sync.WaitGroup) {
-	for slots.Acquire(ctx, 1) == nil {
+// claimDueNotices handles each queued notice in a goroutine. It takes a slot first, so that no claim expires unused.
+func (h *PurgeHook) claimDueNotices(ctx context.Context, deliveries *shardDeliveries) error {
+	for deliveries.slots.Acquire(ctx, 1) == nil {
 		startedAt := h.catalog.Now()
-		notice, err := h.catalog.ClaimPurgeNotice(ctx, shardIndex, startedAt, func(attemptCount int) time.Duration {
+		notice, err := h.catalog.ClaimPurgeNotice(ctx, deliveries.shardIndex, startedAt, func(attemptCount int) time.Duration {
 			return max(0, h.catalog.Now().Sub(startedAt)) + getRetryDelay(attemptCount)
 		})
 		if err != nil || notice == nil {
-			slots.Release(1)
-			return
+			deliveries.slots.Release(1)
+			return err
 		}
-		h.startDelivery(ctx, notice, slots, group)
+		h.startDelivery(ctx, notice, deliveries)
 	}
+	return nil
 }
 
 func (h *PurgeHook) handleNotice(ctx context.Context, notice *catalog.PurgeNotice) error {

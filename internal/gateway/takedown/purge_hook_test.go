@@ -51,11 +51,15 @@ func (f *purgeFixture) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	writer.WriteHeader(int(f.status.Load()))
 }
 
+func (f *purgeFixture) newHook() *PurgeHook {
+	return NewPurgeHook(f.store, "http://receiver", slog.New(slog.DiscardHandler), func() {})
+}
+
 // runHook returns the events that a new gateway posts within duration.
 func (f *purgeFixture) runHook(duration time.Duration) (events []api.PurgeEvent) {
 	ctx, cancel := context.WithTimeout(f.Context(), duration+time.Millisecond)
 	defer cancel()
-	hook := NewPurgeHook(f.store, "http://receiver", slog.New(slog.DiscardHandler), func() {})
+	hook := f.newHook()
 	hook.client.Transport = handlerTransport{f}
 	for hook.Run(ctx); len(f.events) > 0; {
 		events = append(events, <-f.events)

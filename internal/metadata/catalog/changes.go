@@ -39,8 +39,10 @@ func (c *Catalog) AppendNewChanges(ctx context.Context, shardIndex int) error {
 
 // ExpireChanges deletes the shard's entries that are older than changelog.Retention, or beyond the newest maxEntryCount.
 func (l *Leadership) ExpireChanges(ctx context.Context, shardIndex int, now time.Time, maxEntryCount uint64) error {
-	deletions, err := changelog.ListExpiredSegments(ctx, l.Shards[shardIndex], now, maxEntryCount)
+	deletions, expiredNumber, err := changelog.ListExpiredSegments(ctx, l.Shards[shardIndex], now, maxEntryCount)
 	if err != nil || len(deletions) == 0 {
+		return err
+	} else if err := l.queueLoggedNotices(ctx, shardIndex, expiredNumber); err != nil {
 		return err
 	}
 	return l.ApplyFenced(ctx, shardIndex, deletions...)

@@ -18,8 +18,14 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-// noticesPerGroup keeps a transaction within etcd's 128 operations. Of nested transactions, etcd counts only the longest.
-const noticesPerGroup = 50
+const (
+	// noticesPerGroup keeps a transaction within etcd's 128 operations. Of nested transactions, etcd counts only the longest.
+	noticesPerGroup = 50
+	// maxNoticesPerClaim leaves room in 78 such groups for a last entry with maxVersionsPerEdit notices.
+	maxNoticesPerClaim = 1000
+	// backlogSampleCount bounds the queued notices that FindOldestNoticeTime reads.
+	backlogSampleCount = 512
+)
 
 // PurgeDelay is the time within which gateways apply a takedown. After an earlier purge, a cache could fill again.
 const PurgeDelay = 10 * time.Second
@@ -41,6 +47,8 @@ type PurgeNotice struct {
 	MarkerID uint64
 	// IsTimerStarted means that the due time follows an observation of the takedown by PurgeDelay. Only such a notice may be completed.
 	IsTimerStarted bool `cbor:",omitempty"`
+	// CreatedAt is the cluster's time of the takedown, or else of the first claim, in Unix seconds.
+	CreatedAt int64 `cbor:",omitempty"`
 
 	key        string
 	shardIndex int
@@ -122,6 +130,7 @@ func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time
 		if notice.IsTimerStarted {
 			notice.AttemptCount++
 		}
+		notice.CreatedAt = cmp.Or(notice.CreatedAt, now.Unix())
 		return notice.reschedule(revision, now.Add(getRetryDelay(notice.AttemptCount))), nil
 	})
 	return notice, err
@@ -146,39 +155,81 @@ func (c *Catalog) StartPurgeTimer(ctx context.Context, claimed *PurgeNotice) err
 
 func (c *Catalog) getPurgeDelay() time.Duration { return cmp.Or(c.purgeDelay, PurgeDelay) }
 
-// ClaimLoggedNotices returns the notices of up to maxWriteCount writes that have been in the shard's change log for PurgeDelay. Unless
+func countNotices(entry *videostate.Change) int { return len(entry.Notices) }
+
+// prepareLoggedNotices returns the change that moves the notices within limit from the change log to the queue, or nil.
+func (s *shard) prepareLoggedNotices(ctx context.Context, limit changelog.BatchLimit, startsTimers bool, dueAt time.Time) (next *change, notices []*PurgeNotice, err error) {
+	limit.TaskCount = min(limit.TaskCount, maxNoticesPerClaim)
+	batch, err := changelog.ConsumerPurgeEvents.ReadBatch(ctx, s.Shard, limit, countNotices)
+	if batch.Advance == nil {
+		return nil, nil, err
+	}
+	var puts []clientv3.Op
+	for _, entry := range batch.Changes {
+		for _, logged := range entry.Notices {
+			notice := newPurgeNotice(entry.ID, &logged)
+			notice.shardIndex, notice.CreatedAt = s.Index, time.UnixMicro(entry.UnixMicro).Unix()
+			if startsTimers && !entry.IsUnspread {
+				notice.IsTimerStarted, notice.AttemptCount = true, 1
+			}
+			notices, puts = append(notices, notice), append(puts, notice.schedule(dueAt))
+		}
+	}
+	next = &change{conditions: batch.Advance.Conditions, operations: batch.Advance.Operations}
+	for group := range slices.Chunk(puts, noticesPerGroup) {
+		next.operations = append(next.operations, clientv3.OpTxn(nil, group, nil))
+	}
+	return next, notices, nil
+}
+
+// ClaimLoggedNotices returns maxCount notices that have been in the shard's change log for PurgeDelay, and the others of the last one's write. Unless
 // the caller completes one or starts its timer, ClaimPurgeNotice returns it after retryDelay. hasMore means that another call may find more.
-func (c *Catalog) ClaimLoggedNotices(ctx context.Context, shardIndex, maxWriteCount int, retryDelay time.Duration) (notices []*PurgeNotice, hasMore bool, err error) {
-	shard, sent := c.shards[shardIndex], &change{wasRejected: true}
-	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
-		if notices, hasMore = nil, false; !sent.wasRejected { // If it was applied, the notices become due again.
+func (c *Catalog) ClaimLoggedNotices(ctx context.Context, shardIndex, maxCount int, retryDelay time.Duration) (notices []*PurgeNotice, hasMore bool, err error) {
+	shard, sent := c.shards[shardIndex], (*change)(nil)
+	err = shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
+		if notices, hasMore = nil, false; sent != nil && !sent.wasRejected { // If it was applied, the notices become due again.
 			return nil, nil
 		}
-		batch, err := changelog.ConsumerPurgeEvents.ReadBatch(ctx, shard.Shard, c.Now().Add(-c.getPurgeDelay()), maxWriteCount,
-			func(entry *videostate.Change) bool { return len(entry.Notices) > 0 })
-		if hasMore = batch.Advance != nil; !hasMore {
-			return nil, err
-		}
-		var puts []clientv3.Op
-		for _, entry := range batch.Changes {
-			for _, logged := range entry.Notices {
-				notice := newPurgeNotice(entry.ID, &logged)
-				if notice.shardIndex, notice.IsTimerStarted = shardIndex, !entry.IsUnspread; notice.IsTimerStarted {
-					notice.AttemptCount = 1
-				}
-				notices, puts = append(notices, notice), append(puts, notice.schedule(c.Now().Add(retryDelay)))
-			}
-		}
-		sent = &change{conditions: batch.Advance.Conditions, operations: batch.Advance.Operations}
-		for group := range slices.Chunk(puts, noticesPerGroup) {
-			sent.operations = append(sent.operations, clientv3.OpTxn(nil, group, nil))
-		}
-		return sent, nil
+		limit := changelog.BatchLimit{AppendedBefore: c.Now().Add(-c.getPurgeDelay()), TaskCount: maxCount}
+		sent, notices, err = shard.prepareLoggedNotices(ctx, limit, true, c.Now().Add(retryDelay))
+		hasMore = sent != nil
+		return sent, err
 	})
 	if err != nil {
 		return nil, false, err
 	}
 	return notices, hasMore, nil
+}
+
+// queueLoggedNotices keeps the unclaimed notices up to the entry lastNumber, which is about to expire.
+func (c *Catalog) queueLoggedNotices(ctx context.Context, shardIndex int, lastNumber uint64) (err error) {
+	shard, limit := c.shards[shardIndex], changelog.BatchLimit{LastNumber: lastNumber, TaskCount: maxNoticesPerClaim}
+	for hasMore := lastNumber > 0; hasMore && err == nil; {
+		err = shard.update(ctx, func(ctx context.Context) (*change, error) {
+			next, _, err := shard.prepareLoggedNotices(ctx, limit, false, time.UnixMilli(0))
+			hasMore = next != nil
+			return next, err
+		})
+	}
+	return err
+}
+
+// FindOldestNoticeTime returns since when the shard has had an undelivered notice, or the zero time. Of a long queue, it reads those that are due first.
+func (c *Catalog) FindOldestNoticeTime(ctx context.Context, shardIndex int) (oldest time.Time, err error) {
+	shard := c.shards[shardIndex]
+	batch, err := changelog.ConsumerPurgeEvents.ReadBatch(ctx, shard.Shard, changelog.BatchLimit{TaskCount: 1}, func(*videostate.Change) int { return 1 })
+	if err != nil {
+		return oldest, err
+	}
+	queued, err := shard.Read(ctx, clientv3.OpGet(schema.PurgeNoticePrefix, clientv3.WithPrefix(), clientv3.WithLimit(backlogSampleCount)))
+	oldest = batch.FirstAppendedAt
+	for _, entry := range slices.Concat(queued...) {
+		var notice PurgeNotice
+		if schema.DecodeValue(entry, &notice) == nil && notice.CreatedAt > 0 && (oldest.IsZero() || notice.CreatedAt < oldest.Unix()) {
+			oldest = time.Unix(notice.CreatedAt, 0)
+		}
+	}
+	return oldest, err
 }
 
 // scanNoticeMarkers visits the marker of each undelivered notice of a shard.

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"math"
 	"strings"
 	"time"
 
@@ -31,8 +30,11 @@ func (l *Leadership) finishLoggedDeletes(ctx context.Context, shardIndex int) er
 		return err
 	}
 	for {
-		batch, err := changelog.ConsumerDeletes.ReadBatch(ctx, l.Shards[shardIndex], l.Now(), math.MaxInt, func(entry *videostate.Change) bool {
-			return entry.Operation == videostate.OperationDelete && entry.Version != (video.Version{})
+		batch, err := changelog.ConsumerDeletes.ReadBatch(ctx, l.Shards[shardIndex], changelog.BatchLimit{AppendedBefore: l.Now()}, func(entry *videostate.Change) int {
+			if entry.Operation == videostate.OperationDelete && entry.Version != (video.Version{}) {
+				return 1
+			}
+			return 0
 		})
 		if batch.Advance == nil {
 			return err

@@ -34,24 +34,42 @@ func (c Consumer) formatKey() string { return schema.LogCursorPrefix + string(c)
 type Batch struct {
 	// Changes are those that the consumer has selected.
 	Changes []videostate.Change
+	// FirstAppendedAt is the time of the first entry after the cursor, selected or not.
+	FirstAppendedAt time.Time
 	// Advance moves the cursor past the batch, unless another process has moved it. It is nil if there is no new entry.
 	Advance *kv.Change
 }
 
-// ReadBatch returns the entries after the cursor that were appended before appendedBefore, up to maxCount that isSelected accepts.
-func (c Consumer) ReadBatch(ctx context.Context, shard *kv.Shard, appendedBefore time.Time, maxCount int, isSelected func(*videostate.Change) bool) (batch Batch, err error) {
+// BatchLimit ends a batch. A zero field is no limit.
+type BatchLimit struct {
+	AppendedBefore time.Time
+	LastNumber     uint64
+	// TaskCount may be exceeded by the batch's last entry.
+	TaskCount int
+}
+
+func (l BatchLimit) excludes(number uint64, appendedAt time.Time, taskCount int) bool {
+	return !l.AppendedBefore.IsZero() && appendedAt.After(l.AppendedBefore) || l.LastNumber > 0 && number > l.LastNumber || l.TaskCount > 0 && taskCount >= l.TaskCount
+}
+
+// ReadBatch returns the entries after the cursor and within limit, for which countTasks is positive.
+func (c Consumer) ReadBatch(ctx context.Context, shard *kv.Shard, limit BatchLimit, countTasks func(*videostate.Change) int) (batch Batch, err error) {
 	stored, err := shard.ReadKeys(ctx, c.formatKey(), schema.LogEndKey)
 	var cursor, lastNumber uint64
 	_ = stored.DecodeValue(c.formatKey(), &cursor) // Repeating entries is harmless.
 	if err := cmp.Or(err, stored.DecodeValue(schema.LogEndKey, &lastNumber)); err != nil || cursor >= lastNumber {
 		return batch, err
 	}
-	position, errBatchEnd := cursor, errors.New("the batch is complete")
+	position, taskCount, errBatchEnd := cursor, 0, errors.New("the batch is complete")
 	err = scanEntries(ctx, shard, cursor, func(change *videostate.Change, number uint64, appendedAt time.Time) error {
-		if appendedAt.After(appendedBefore) || len(batch.Changes) == maxCount || position-cursor >= maxBatchEntries {
+		if limit.excludes(number, appendedAt, taskCount) || position-cursor >= maxBatchEntries {
 			return errBatchEnd
-		} else if position = number; isSelected(change) {
-			batch.Changes = append(batch.Changes, *change)
+		} else if position == cursor {
+			batch.FirstAppendedAt = appendedAt
+		}
+		position = number
+		if count := countTasks(change); count > 0 {
+			batch.Changes, taskCount = append(batch.Changes, *change), taskCount+count
 		}
 		return nil
 	})

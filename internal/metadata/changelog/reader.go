@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -217,7 +215,7 @@ func (s *shardScan) readSegments(ctx context.Context, firstNumber, lastNumber ui
 
 // decodeSegment also returns the number of the entry before the segment.
 func decodeSegment(entry *mvccpb.KeyValue) (previousNumber uint64, stored segment, err error) {
-	lastNumber, err := strconv.ParseUint(strings.TrimPrefix(string(entry.Key), schema.LogPrefix), 16, 64)
+	lastNumber, err := parseSegmentKey(entry.Key)
 	if err != nil {
 		return 0, stored, schema.NewDecodeError(entry.Key, "catalog key %q: %w", err)
 	} else if schema.DecodeValue(entry, &stored) != nil {

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -39,6 +41,10 @@ type segment struct {
 
 func formatSegmentKey(lastNumber uint64) string {
 	return fmt.Sprintf("%s%016x", schema.LogPrefix, lastNumber)
+}
+
+func parseSegmentKey(key []byte) (lastNumber uint64, err error) {
+	return strconv.ParseUint(strings.TrimPrefix(string(key), schema.LogPrefix), 16, 64)
 }
 
 // PutNewChanges returns the operation that adds the entries of one write, which are of one ID, to its transaction.
@@ -148,11 +154,12 @@ func readNewWrites(ctx context.Context, shard *kv.Shard, keys kv.Range) (writes,
 	return writes, response.Responses[0].GetResponseRange().GetKvs(), nextStart, nil
 }
 
-// ListExpiredSegments returns the operation that deletes the segments which are older than Retention or beyond maxEntryCount, if there are any.
-func ListExpiredSegments(ctx context.Context, shard *kv.Shard, now time.Time, maxEntryCount uint64) (deletions []clientv3.Op, err error) {
+// ListExpiredSegments returns the operation that deletes the segments which are older than Retention or beyond maxEntryCount, if there are
+// any, and the number of their last entry.
+func ListExpiredSegments(ctx context.Context, shard *kv.Shard, now time.Time, maxEntryCount uint64) (deletions []clientv3.Op, expiredNumber uint64, err error) {
 	var lastNumber uint64
 	if _, err := shard.ReadValue(ctx, schema.LogEndKey, &lastNumber); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	errRetained, excessEnd := errors.New("segment is retained"), formatSegmentKey(max(lastNumber, maxEntryCount)-maxEntryCount+1)
 	err = shard.Scan(ctx, schema.LogPrefix, func(entry *mvccpb.KeyValue) error {
@@ -161,10 +168,13 @@ func ListExpiredSegments(ctx context.Context, shard *kv.Shard, now time.Time, ma
 			return errRetained
 		}
 		deletions = []clientv3.Op{clientv3.OpDelete(schema.LogPrefix, clientv3.WithRange(string(entry.Key)+"\x00"))}
+		if number, err := parseSegmentKey(entry.Key); err == nil {
+			expiredNumber = number
+		}
 		return nil
 	})
 	if errors.Is(err, errRetained) {
 		err = nil
 	}
-	return deletions, err
+	return deletions, expiredNumber, err
 }
