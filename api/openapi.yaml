@@ -243,15 +243,28 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MirrorProgress"}}}
       responses:
-        "204": {description: Stored.}
+        "204": {description: "Stored, unless it is for an earlier role or incarnation of its target."}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteMirrorProgress
-      summary: Forget a standby that is no longer mirrored
+      summary: Forget a standby or a former primary that is no longer mirrored
       parameters:
         - {name: target, in: query, required: true, description: Its cluster ID., schema: {type: string}}
       responses:
         "204": {description: Forgotten.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/mirror/deleted-ids:
+    get:
+      operationId: listDeletedIDs
+      summary: List the IDs that have a recorded delete or hidden files, for another site
+      parameters:
+        - {name: after, in: query, description: The next_after of the previous page., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 10000}}
+      responses:
+        "200":
+          description: A page, which may be empty although another follows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeletedIDList"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/mirror/snapshots:
@@ -1188,6 +1201,7 @@ components:
         role: {type: string, enum: [primary, standby]}
         epoch: {type: integer, format: int64, description: Increases with each promotion.}
         revision: {type: integer, format: int64}
+        incarnation: {type: string, description: "Changes when the cluster is installed again, recovers its catalog, or begins to follow a primary. Absent while a node runs v0.8.0."}
         peer_id: {type: string, description: "The cluster that a standby follows, or that a primary followed."}
         since: {type: string, format: date-time}
         needs_merge: {type: boolean, description: A former primary may have writes that its successor lacks.}
@@ -1227,7 +1241,10 @@ components:
         epoch: {type: integer, format: int64}
         shard_index: {type: integer, format: int64}
         shard_count: {type: integer, format: int64}
-        phase: {type: string, enum: [merge_target, merge_source, merged, takedowns, copy]}
+        target_incarnation: {type: string}
+        lease_seconds: {type: number, description: That of the target.}
+        source_demoted: {type: boolean}
+        phase: {type: string, enum: [merge_target, merge_deleted, merge_source, merged, takedowns, deleted, copy]}
         compared_id: {type: string}
         compared_at: {type: string, format: date-time}
         cursor: {type: string}
@@ -1238,11 +1255,17 @@ components:
         takedowns_at: {type: string, format: date-time}
         source_time: {type: string, format: date-time}
         caught_up_at: {type: string, format: date-time, description: The standby has every write from before it.}
+    DeletedIDList:
+      type: object
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}}
+        next_after: {type: string, description: Absent on the last page.}
     SnapshotList:
       type: object
       required: [snapshots]
       properties:
-        snapshots: {type: array, items: {type: object, properties: {id: {type: string}, state: {type: string, format: byte}, exists: {type: boolean}, error: {type: string}}}}
+        snapshots: {type: array, items: {type: object, properties: {id: {type: string}, state: {type: string, format: byte}, exists: {type: boolean}, error: {type: string}, unreadable_versions: {type: array, items: {type: string}}}}}
         ticket: {type: string, format: byte}
         merge: {type: boolean}
     SnapshotResult:

@@ -18,6 +18,9 @@ type Site struct {
 	// Epoch increases with each promotion, and Revision with each change of the site.
 	Epoch    uint64 `json:"epoch"`
 	Revision int64  `json:"revision"`
+	// Incarnation changes when the cluster is installed again, recovers its catalog, or begins to follow a primary.
+	// It is empty while a node runs v0.8.0, which refuses the fields and routes that are marked with (*).
+	Incarnation string `json:"incarnation,omitempty"`
 	// PeerID is the cluster that a standby follows, or that a primary followed until its promotion.
 	PeerID string `json:"peer_id,omitempty"`
 	// Since is the time of a primary's promotion, or the start of a standby's first lease.
@@ -52,14 +55,21 @@ type StandbyUpdate struct {
 // MirrorPhase is a pass over the videos of one site, or empty.
 type MirrorPhase string
 
-// The phases, in their order. The first three precede a failback, and copy from the target to the source.
+// The phases, in their order. The first four precede a failback, and copy from the target to the source.
 const (
-	PhaseMergeTarget MirrorPhase = "merge_target"
-	PhaseMergeSource MirrorPhase = "merge_source"
-	PhaseMerged      MirrorPhase = "merged"
-	PhaseTakedowns   MirrorPhase = "takedowns"
-	PhaseCopy        MirrorPhase = "copy"
+	PhaseMergeTarget  MirrorPhase = "merge_target"
+	PhaseMergeDeleted MirrorPhase = "merge_deleted"
+	PhaseMergeSource  MirrorPhase = "merge_source"
+	PhaseMerged       MirrorPhase = "merged"
+	PhaseTakedowns    MirrorPhase = "takedowns"
+	PhaseDeleted      MirrorPhase = "deleted"
+	PhaseCopy         MirrorPhase = "copy"
 )
+
+// IsMerge reports whether the phase precedes a failback.
+func (p MirrorPhase) IsMerge() bool {
+	return p == PhaseMergeTarget || p == PhaseMergeDeleted || p == PhaseMergeSource || p == PhaseMerged
+}
 
 // MirrorProgress is the checkpoint of one process of `vodstore mirror`.
 type MirrorProgress struct {
@@ -68,6 +78,10 @@ type MirrorProgress struct {
 	Epoch      uint64 `json:"epoch"` // of the target
 	ShardIndex uint64 `json:"shard_index"`
 	ShardCount uint64 `json:"shard_count"`
+	// TargetIncarnation, LeaseSeconds and IsSourceDemoted (*) are from the Site of each end.
+	TargetIncarnation string  `json:"target_incarnation,omitempty"`
+	LeaseSeconds      float64 `json:"lease_seconds,omitempty"`
+	IsSourceDemoted   bool    `json:"source_demoted,omitempty"`
 	// Phase has passed the IDs up to ComparedID. The comparison began at ComparedAt, on the source's clock.
 	Phase      MirrorPhase `json:"phase,omitempty"`
 	ComparedID string      `json:"compared_id,omitempty"`
@@ -93,6 +107,15 @@ type Snapshot struct {
 	// Exists means that the ID has a current version.
 	Exists bool   `json:"exists,omitempty"`
 	Error  string `json:"error,omitempty"`
+	// UnreadableVersions (*) are those of which the receiver lacks too many fragments.
+	UnreadableVersions []string `json:"unreadable_versions,omitempty"`
+}
+
+// DeletedIDList (*) is a page of the IDs that have a recorded delete or hidden files. They may have a video too.
+type DeletedIDList struct {
+	IDs []string `json:"ids"`
+	// NextAfter is the parameter "after" of the next page. It is empty on the last one.
+	NextAfter string `json:"next_after,omitempty"`
 }
 
 // SnapshotList is read from one site and sent to another, with a Site.Ticket of that one.

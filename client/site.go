@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -60,6 +61,13 @@ func (c *Client) WaitUntilMirrored(ctx context.Context, id string) error {
 // PutMirrorProgress stores a checkpoint.
 func (c *Client) PutMirrorProgress(ctx context.Context, progress *api.MirrorProgress) error {
 	return c.callJSON(ctx, request{method: http.MethodPut, path: "/v1/mirror/progress", hasNoEffect: true, probeTimeout: takedownProbeTimeout}, progress, nil)
+}
+
+// ListDeletedIDs returns up to limit IDs. after is empty, or the NextAfter of the previous page.
+func (c *Client) ListDeletedIDs(ctx context.Context, after string, limit int) (list *api.DeletedIDList, err error) {
+	query := buildQuery(map[string]string{"after": after, "limit": strconv.Itoa(limit)})
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/mirror/deleted-ids?" + query.Encode()}, nil, &list)
+	return list, err
 }
 
 // GetSnapshots takes up to api.MaxSnapshotCount IDs.

@@ -56,7 +56,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
-		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.BucketList{}, api.StagedPrefixList{}, api.CommitRequest{}, api.Site{}, api.SnapshotResultList{},
+		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.BucketList{}, api.StagedPrefixList{}, api.CommitRequest{}, api.Site{}, api.SnapshotResultList{}, api.DeletedIDList{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}, api.CatalogMembers{}, api.CatalogMembersChange{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -168,6 +168,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("getMirrorState", http.StatusConflict, "", "")
 	call("putMirrorProgress", http.StatusNoContent, "", `{"source_id": "`+site.ClusterID+`", "target_id": "other", "epoch": 0, "shard_index": 0, "shard_count": 2}`)
 	call("getSite", http.StatusOK, "?with_mirrors=true", "")
+	call("listDeletedIDs", http.StatusOK, "?limit=1", "")
 	call("deleteMirrorProgress", http.StatusNoContent, "?target=other", "")
 	call("applySnapshots", http.StatusOK, "", string(call("getSnapshots", http.StatusOK, "?id=openapi&id=absent", "").body))
 	stored := call("getStoredVersion", http.StatusOK, "?version="+record.Version, "")

@@ -51,6 +51,9 @@ type Mirror struct {
 	// OnResult receives the outcome of a video, and OnWarning anything else. Both are called concurrently.
 	OnResult  func(id string, outcome Outcome, reason string)
 	OnWarning func(string)
+
+	// wasComparisonRequested is Compares at the start.
+	wasComparisonRequested bool
 }
 
 // Outcome is what a Mirror has done for one video.
@@ -67,7 +70,7 @@ const (
 
 // Run returns the number of videos that have failed, once the target has caught up or, with Follows, ctx has ended.
 func (m *Mirror) Run(ctx context.Context) (failureCount int, _ error) {
-	for {
+	for m.wasComparisonRequested = m.Compares; ; {
 		source, target, err := m.attach(ctx)
 		if err == nil {
 			next := newSession(m, source, target)
@@ -126,12 +129,15 @@ func (m *Mirror) attach(ctx context.Context) (source, target *api.Site, err erro
 	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && target.Epoch > source.Epoch:
 		return nil, nil, m.fenceSource(ctx, source, target)
 	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && source.Role == api.RoleStandby && source.PeerID == target.ClusterID:
-		return nil, nil, newPromotedError(source, target)
+		return nil, nil, m.reportDemotion(ctx, source, target)
 	case isFollowing && !target.NeedsMerge && (source.Role == api.RolePrimary || source.NeedsMerge): // A demoted source completes a planned switch.
 	case source.Role != api.RolePrimary:
 		return nil, nil, refusalError{fmt.Errorf("the source, cluster %s, is a standby: mirror its primary, or promote it", source.ClusterID)}
 	case source.PeerID == target.ClusterID && (target.Role == api.RoleStandby || source.Epoch > target.Epoch):
 		update.CurrentAt = getPromotionTime(source, target)
+		if target.Role == api.RolePrimary {
+			update.LeaseSeconds = cmp.Or(update.LeaseSeconds, source.LeaseSeconds)
+		}
 	default:
 		if update.IsMerged = true; target.Revision > 0 { // The checkpoints of its earlier roles must not apply.
 			update.Epoch = max(source.Epoch, target.Epoch+1)
@@ -177,20 +183,30 @@ func (m *Mirror) checkTargetIsEmpty(ctx context.Context, target *api.Site) error
 
 // fenceSource returns an error that ends the mirror, unless the fence must be repeated.
 func (m *Mirror) fenceSource(ctx context.Context, source, target *api.Site) error {
-	_, err := m.Source.DemoteSite(ctx, api.StandbyUpdate{Revision: source.Revision, PrimaryID: target.ClusterID, Epoch: target.Epoch, CurrentAt: getPromotionTime(target, source)})
+	_, err := m.Source.DemoteSite(ctx, api.StandbyUpdate{
+		Revision: source.Revision, PrimaryID: target.ClusterID, Epoch: target.Epoch,
+		CurrentAt: getPromotionTime(target, source), LeaseSeconds: cmp.Or(m.Lease.Seconds(), target.LeaseSeconds),
+	})
 	if err != nil {
 		return m.explainConflict(ctx, m.Source, source.Revision, fmt.Errorf("the target has been promoted, but the source still accepts writes: %w", err))
 	}
-	return newPromotedError(source, target)
+	return m.reportDemotion(ctx, source, target)
+}
+
+// reportDemotion tells the promoted target that the source accepts no writes. It returns an error as fenceSource does.
+func (m *Mirror) reportDemotion(ctx context.Context, source, target *api.Site) error {
+	if target.Incarnation != "" {
+		report := &api.MirrorProgress{SourceID: source.ClusterID, TargetID: target.ClusterID, Epoch: target.Epoch - 1, ShardIndex: m.ShardIndex, ShardCount: m.ShardCount, Phase: api.PhaseTakedowns, IsSourceDemoted: true}
+		if err := m.Target.PutMirrorProgress(ctx, report); err != nil {
+			return fmt.Errorf("report the demotion of the source to the promoted target: %w", err)
+		}
+	}
+	return refusalError{fmt.Errorf("the target, cluster %s, has been promoted, so cluster %s is now a standby: run the mirror in the other direction", target.ClusterID, source.ClusterID)}
 }
 
 // getPromotionTime returns that of promoted by the clock of former, which measures its lease from then.
 func getPromotionTime(promoted, former *api.Site) time.Time {
 	return former.Time.Add(promoted.Since.Sub(promoted.Time))
-}
-
-func newPromotedError(source, target *api.Site) error {
-	return refusalError{fmt.Errorf("the target, cluster %s, has been promoted, so cluster %s is now a standby: run the mirror in the other direction", target.ClusterID, source.ClusterID)}
 }
 
 // haveCommonSigningKeys reports whether each site accepts the key with which the other signs.

@@ -18,7 +18,7 @@ type Command struct {
 	Status  statusCommand  `cmd:"" default:"withargs" help:"Show the cluster's role, and the progress of its mirrors."`
 	Promote promoteCommand `cmd:"" help:"Make a standby the primary."`
 	Demote  demoteCommand  `cmd:"" help:"Make the primary refuse writes, before a planned switch."`
-	Forget  forgetCommand  `cmd:"" help:"Stop expecting the mirror to a standby that was given up."`
+	Forget  forgetCommand  `cmd:"" help:"Stop expecting the mirror to a standby or a former primary that was given up."`
 }
 
 type statusCommand struct {
@@ -38,7 +38,12 @@ func PrintStatus(ctx context.Context, connection *client.Client, output *command
 	}
 	var failures error
 	processes := listActiveMirrors(site)
-	if maxLag > 0 && (len(processes) == 0 || uint64(len(processes)) < processes[0].ShardCount) {
+	processCounts := map[string]uint64{}
+	for _, progress := range processes {
+		processCounts[progress.TargetID]++
+	}
+	lacksProcess := slices.ContainsFunc(processes, func(progress api.MirrorProgress) bool { return processCounts[progress.TargetID] < progress.ShardCount })
+	if maxLag > 0 && (len(processes) == 0 || lacksProcess) {
 		failures = errors.New("a mirror process has no checkpoint yet")
 	}
 	for _, progress := range processes {
@@ -87,7 +92,7 @@ func printSite(output *command.Connection, site *api.Site) error {
 func describeProgress(progress *api.MirrorProgress) string {
 	state := "has all writes until " + command.FormatTime(progress.CaughtUpAt)
 	switch {
-	case isMergePhase(progress.Phase):
+	case progress.Phase.IsMerge():
 		state = fmt.Sprintf("is being merged into the primary, after %q", progress.ComparedID)
 	case progress.Phase != "":
 		state = fmt.Sprintf("is being compared, after %q", progress.ComparedID)
@@ -135,7 +140,7 @@ func (c *demoteCommand) Run(ctx context.Context, connection *client.Client) erro
 }
 
 type forgetCommand struct {
-	Cluster            string `arg:"" help:"The standby's ID."`
+	Cluster            string `arg:"" help:"Its ID."`
 	command.Connection `embed:""`
 }
 

@@ -60,6 +60,10 @@ type session struct {
 	transfers      map[string]*transfer
 	transferCounts [laneCount]int
 	unapplied      map[string]*failure
+	// unreadable has, by ID, the versions that the target could not read at its last report.
+	unreadable map[string][]string
+	// hasUnreadableReport means that each such version has a transfer, or that one has been given up.
+	hasUnreadableReport bool
 	// goal is the source's time up to which a run without Follows copies.
 	goal time.Time
 }
@@ -68,10 +72,6 @@ type session struct {
 type failure struct {
 	reason       string
 	attemptCount int
-}
-
-func isMergePhase(phase api.MirrorPhase) bool {
-	return phase == api.PhaseMergeTarget || phase == api.PhaseMergeSource || phase == api.PhaseMerged
 }
 
 func newSession(mirror *Mirror, source, target *api.Site) *session {
@@ -85,23 +85,37 @@ func newSession(mirror *Mirror, source, target *api.Site) *session {
 		s.sender, s.receiver, s.ticket, s.progress.Phase = mirror.Target, mirror.Source, source.Ticket, api.PhaseMergeTarget
 	}
 	for _, stored := range s.listCheckpoints(target) {
-		if stored.ShardIndex == mirror.ShardIndex && isMergePhase(stored.Phase) == s.isMerge {
+		if stored.ShardIndex == mirror.ShardIndex && stored.Phase.IsMerge() == s.isMerge {
 			for _, id := range stored.Pending {
 				s.unapplied[id] = &failure{}
 			}
-			if s.progress = stored; mirror.Compares && !s.isMerge {
+			// v0.8.0 has omitted replaced versions, and the takedowns of deleted videos.
+			if s.progress = stored; !s.isMerge && (mirror.Compares || stored.TargetIncarnation == "" && s.areSitesUpgraded()) {
 				s.isRequestedComparison = stored.Cursor != "" && stored.Phase != api.PhaseTakedowns
 				s.progress.BacklogCursor, s.progress.Phase, s.progress.ComparedID, s.progress.ComparedAt = "", api.PhaseTakedowns, "", source.Time
 			}
 		}
 	}
+	if s.progress.TargetIncarnation, s.progress.LeaseSeconds, s.progress.IsSourceDemoted = "", 0, false; s.areSitesUpgraded() {
+		s.progress.TargetIncarnation, s.progress.LeaseSeconds, s.progress.IsSourceDemoted = target.Incarnation, target.LeaseSeconds, source.Role == api.RoleStandby
+	}
 	return s
+}
+
+func (s *session) areSitesUpgraded() bool {
+	return s.source.Incarnation != "" && s.target.Incarnation != ""
+}
+
+// hasSameRole reports whether two responses describe one installation in one role.
+func hasSameRole(first, second *api.Site) bool {
+	return first.ClusterID == second.ClusterID && first.Revision == second.Revision && first.Incarnation == second.Incarnation && first.Since.Equal(second.Since)
 }
 
 // listCheckpoints returns those of the processes that divide the videos with this one.
 func (s *session) listCheckpoints(target *api.Site) []api.MirrorProgress {
 	return slices.DeleteFunc(slices.Clone(target.Mirrors), func(stored api.MirrorProgress) bool {
-		return stored.SourceID != s.source.ClusterID || stored.TargetID != target.ClusterID || stored.Epoch != target.Epoch || stored.ShardCount != s.ShardCount
+		isOfOtherIncarnation := stored.TargetIncarnation != "" && target.Incarnation != "" && stored.TargetIncarnation != target.Incarnation
+		return isOfOtherIncarnation || stored.SourceID != s.source.ClusterID || stored.TargetID != target.ClusterID || stored.Epoch != target.Epoch || stored.ShardCount != s.ShardCount
 	})
 }
 
@@ -117,6 +131,9 @@ func (s *session) run(ctx context.Context) (failureCount int, err error) {
 	s.repeatStep(tasksContext, checkpointInterval, s.compareNextVideos)
 	s.repeatStep(tasksContext, pollInterval, s.readBacklog)
 	s.repeatStep(tasksContext, retryInterval, s.retryUnapplied)
+	if s.needsUnreadableReport() {
+		s.repeatStep(tasksContext, unreadableInterval, s.copyUnreadableVersions)
+	}
 	for _, site := range []Site{s.Target, s.Source} {
 		s.repeatStep(tasksContext, checkpointInterval, s.newCheckpointWriter(site))
 	}
@@ -166,7 +183,7 @@ func (s *session) followLog(ctx context.Context) (hasMore bool, _ error) {
 	source, target, err := s.readSites(ctx, s.isMerge)
 	if err != nil {
 		return false, err
-	} else if source.Revision != s.source.Revision || target.Revision != s.target.Revision || source.ClusterID != s.source.ClusterID || target.ClusterID != s.target.ClusterID {
+	} else if !hasSameRole(source, s.source) || !hasSameRole(target, s.target) {
 		return false, errRoleChanged
 	} else if s.isMerge {
 		return false, s.checkMerge(ctx, source, target)
@@ -201,7 +218,7 @@ func (s *session) followLog(ctx context.Context) (hasMore bool, _ error) {
 			s.progress.TakedownsAt = target.Time
 		}
 	}
-	if !s.Follows && wasCompared && s.progress.BacklogCursor == "" && !s.isBusy() {
+	if !s.Follows && wasCompared && s.progress.BacklogCursor == "" && !s.isBusy() && (s.hasUnreadableReport || !s.needsUnreadableReport()) {
 		return false, errFinished
 	}
 	return false, nil
@@ -292,7 +309,7 @@ func (s *session) restartComparison(ctx context.Context) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.comparisonCount++; s.progress.Phase != api.PhaseTakedowns {
+	if s.comparisonCount++; s.progress.Phase != api.PhaseTakedowns && s.progress.Phase != api.PhaseDeleted {
 		s.progress.Phase, s.progress.ComparedID = api.PhaseCopy, ""
 	}
 	s.progress.BacklogCursor, s.progress.ComparedAt = "", source.Time
@@ -307,11 +324,15 @@ func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error)
 	listed, selected, nextPhase := s.Source, laneBulk, api.MirrorPhase("")
 	switch phase {
 	case api.PhaseMergeTarget:
-		listed, nextPhase = s.Target, api.PhaseMergeSource
+		listed, nextPhase = s.Target, api.PhaseMergeDeleted
+	case api.PhaseMergeDeleted:
+		selected, nextPhase = laneDeletes, api.PhaseMergeSource
 	case api.PhaseMergeSource:
 		selected, nextPhase = laneDeletes, api.PhaseMerged
 	case api.PhaseTakedowns:
-		listed, selected, nextPhase, hasRoom = s.Target, laneNone, api.PhaseCopy, true
+		listed, selected, nextPhase, hasRoom = s.Target, laneNone, api.PhaseDeleted, true
+	case api.PhaseDeleted:
+		selected, nextPhase, hasRoom = laneDeletes, api.PhaseCopy, true
 	case api.PhaseCopy:
 	default:
 		return false, nil
@@ -319,25 +340,41 @@ func (s *session) compareNextVideos(ctx context.Context) (hasMore bool, _ error)
 	if !hasRoom {
 		return false, nil
 	}
-	limit := s.getListLimit()
-	ids, err := listIDs(ctx, listed, after, limit)
+	ids, nextAfter, err := s.listPage(ctx, phase, listed, after)
 	if err != nil {
 		return false, err
 	} else if _, err := s.applyVideos(ctx, ids, selected); err != nil {
 		return false, err
-	} else if phase == api.PhaseMergeSource && len(ids) < limit {
+	} else if phase == api.PhaseMergeSource && nextAfter == "" {
 		if err := s.mergeDeletedVideos(ctx); err != nil {
 			return false, err
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.comparisonCount == comparisonCount && len(ids) == limit {
-		s.progress.ComparedID = ids[len(ids)-1]
+	if s.comparisonCount == comparisonCount && nextAfter != "" {
+		s.progress.ComparedID = nextAfter
 	} else if s.comparisonCount == comparisonCount {
 		s.progress.Phase, s.progress.ComparedID = nextPhase, ""
 	}
 	return true, nil
+}
+
+// listPage returns an empty nextAfter at the end of phase.
+func (s *session) listPage(ctx context.Context, phase api.MirrorPhase, listed Site, after string) (ids []string, nextAfter string, err error) {
+	if phase != api.PhaseDeleted && phase != api.PhaseMergeDeleted {
+		if ids, err = listIDs(ctx, listed, after, s.getListLimit()); len(ids) == s.getListLimit() {
+			nextAfter = ids[len(ids)-1]
+		}
+		return ids, nextAfter, err
+	} else if !s.areSitesUpgraded() {
+		return nil, "", nil
+	}
+	page, err := s.sender.ListDeletedIDs(ctx, after, s.getListLimit())
+	if err != nil {
+		return nil, "", fmt.Errorf("list the deleted videos: %w", err)
+	}
+	return page.IDs, page.NextAfter, nil
 }
 
 // mergeDeletedVideos covers those that the new primary has deleted since its promotion, which neither site may list.

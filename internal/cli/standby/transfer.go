@@ -42,6 +42,8 @@ const (
 type siteVideos interface {
 	ListChanges(context.Context, client.ChangeOptions) (*api.ChangeList, error)
 	ListVideos(context.Context, client.ListOptions) iter.Seq2[api.Video, error]
+	ListDeletedIDs(ctx context.Context, after string, limit int) (*api.DeletedIDList, error)
+	ListVideosAtRisk(ctx context.Context, after string, limit int) (*api.RiskList, error)
 	GetSnapshots(ctx context.Context, ids []string) (*api.SnapshotList, error)
 	ApplySnapshots(context.Context, *api.SnapshotList) ([]api.SnapshotResult, error)
 	OpenStoredVersion(ctx context.Context, gatewayNumber int, id, version string) (io.ReadCloser, error)
@@ -57,7 +59,7 @@ const (
 	laneCount
 	// laneNone starts no transfer.
 	laneNone = laneCount
-	// laneDeletes omits the videos that the sender has, which an earlier phase has merged.
+	// laneDeletes omits the videos that the sender has, which another phase applies.
 	laneDeletes = laneCount + 1
 )
 
@@ -139,6 +141,11 @@ func (s *session) readSnapshots(ctx context.Context, ids []string) (*api.Snapsho
 		return nil, fmt.Errorf("the response has %d snapshots, expected those of the %d requested videos", len(list.Snapshots), len(ids))
 	}
 	list.Ticket, list.IsMerge = ticket, s.isMerge
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, id := range ids {
+		list.Snapshots[index].UnreadableVersions = s.unreadable[id]
+	}
 	return list, nil
 }
 
@@ -262,14 +269,17 @@ func (s *session) runTransfer(ctx context.Context, id string, pending *transfer)
 		s.mutex.Unlock()
 		if isFinished {
 			return nil
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, errHasMoreVersions) {
 			wait.Sleep(ctx, delay/2+rand.N(delay/2))
 		}
 	}
 	return nil
 }
 
-var errIncomplete = errors.New("the video has changed during its transfer")
+var (
+	errIncomplete      = errors.New("the receiver still lacks a version")
+	errHasMoreVersions = fmt.Errorf("%w, after the copy of another", errIncomplete)
+)
 
 // attemptTransfer returns nil if the receiver then lacks nothing of a snapshot that is at least as recent as applied, which may be nil.
 func (s *session) attemptTransfer(ctx context.Context, id string, selected lane, applied *appliedSnapshot) error {
@@ -292,8 +302,11 @@ func (s *session) attemptTransfer(ctx context.Context, id string, selected lane,
 	if err != nil {
 		return err
 	}
-	if s.reportEffect(result, OutcomeCopied); result.IsSuperseded || result.MissingVersion != "" {
+	s.reportEffect(result, OutcomeCopied)
+	if result.IsSuperseded || result.MissingVersion == applied.result.MissingVersion {
 		return errIncomplete
+	} else if s.forgetUnreadableVersion(id, applied.result.MissingVersion); result.MissingVersion != "" {
+		return errHasMoreVersions
 	}
 	return nil
 }

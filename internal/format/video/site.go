@@ -41,14 +41,31 @@ type Site struct {
 	DivergedAt time.Time `cbor:"10,keyasint,omitzero"`
 	// HasStandby gives a mirror's first source a stored state, which every other site has from its demotion.
 	HasStandby bool `cbor:"9,keyasint,omitempty"`
+	// FollowingID is random, and changes whenever the cluster begins to follow a primary.
+	FollowingID uint64 `cbor:"11,keyasint,omitempty"`
+	// BaseEpoch, unless 0, is that of the promotion since which the first write of each ID has recorded what the peer
+	// had mirrored until then. These records are complete only while the catalog has BaseIncarnation.
+	BaseEpoch       uint64 `cbor:"12,keyasint,omitempty"`
+	BaseIncarnation uint64 `cbor:"13,keyasint,omitempty"`
+	// IsPeerSettled means that the peer of a promoted site has followed it since, or was given up.
+	IsPeerSettled bool `cbor:"14,keyasint,omitempty"`
 }
+
+// AwaitsMerge reports whether the site is a primary whose predecessor may have writes that it lacks.
+func (s Site) AwaitsMerge() bool { return !s.IsStandby && s.PeerID != "" && !s.IsPeerSettled }
 
 // Promote returns the state of a standby that becomes the primary at now.
 func (s Site) Promote(now, mirroredUntil time.Time) Site {
-	return Site{Epoch: s.Epoch + 1, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease, IsUnmerged: s.NeedsMerge}
+	return Site{
+		Epoch: s.Epoch + 1, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease, IsUnmerged: s.NeedsMerge,
+		BaseEpoch: s.BaseEpoch, BaseIncarnation: s.BaseIncarnation, IsPeerSettled: s.IsPeerSettled,
+	}
 }
 
 // Demote returns the state of a primary that becomes a standby, and has every takedown from before currentAt.
 func (s Site) Demote(currentAt time.Time) Site {
-	return Site{IsStandby: true, Epoch: s.Epoch, PeerID: s.PeerID, Since: currentAt.UTC(), Lease: s.Lease, NeedsMerge: true}
+	return Site{
+		IsStandby: true, Epoch: s.Epoch, PeerID: s.PeerID, Since: currentAt.UTC(), Lease: s.Lease, NeedsMerge: true,
+		BaseEpoch: s.BaseEpoch, BaseIncarnation: s.BaseIncarnation, IsPeerSettled: s.IsPeerSettled,
+	}
 }

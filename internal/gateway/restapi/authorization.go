@@ -47,6 +47,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	},
 	credentials.ScopeMirror: {
 		"GET /v1/videos", "/v1/changes", "/v1/site", "/v1/site/demote", "/v1/mirror/progress", "/v1/mirror/snapshots", "/v1/mirror/videos/{id}",
+		"/v1/mirror/deleted-ids", "/v1/videos-at-risk",
 	},
 }
 

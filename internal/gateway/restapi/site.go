@@ -39,6 +39,7 @@ func (s *Server) addSiteRoutes(mux *http.ServeMux) {
 		"GET /v1/videos/{id}/mirror": withVideoID(s.Site.GetMirrorState),
 		"PUT /v1/mirror/progress":    s.Site.PutProgress,
 		"DELETE /v1/mirror/progress": s.Site.DeleteProgress,
+		"GET /v1/mirror/deleted-ids": s.Site.ListDeletedIDs,
 		"GET /v1/mirror/snapshots":   s.Site.GetSnapshots,
 		"POST /v1/mirror/snapshots":  s.limitBodyMemory(site.MaxSnapshotListBytes, s.Site.ApplySnapshots),
 		"GET /v1/mirror/videos/{id}": withVideoID(s.Site.GetStoredVersion),

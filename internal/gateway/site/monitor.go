@@ -53,7 +53,8 @@ type knownState struct {
 	catalog.SiteState
 	leaseEnd, readAt time.Time
 	// mirrors has the one that runs for each target.
-	mirrors map[string]mirror
+	mirrors             map[string]mirror
+	mayPeerAcceptWrites bool
 }
 
 // NewMonitor returns a Monitor that knows nothing before Run.
@@ -98,7 +99,7 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if known := m.known.Load(); known != nil && known.Revision == state.Revision && time.Since(known.readAt) < progressInterval && (!known.IsStandby || known.leaseEnd.Sub(m.catalog.Now()) > 2*progressInterval) {
+	if known := m.known.Load(); known != nil && known.Revision == state.Revision && time.Since(known.readAt) < progressInterval && !known.mayPeerAcceptWrites && (!known.IsStandby || known.leaseEnd.Sub(m.catalog.Now()) > 2*progressInterval) {
 		return nil
 	}
 	list, err := listProgress(ctx, m.catalog)
@@ -111,7 +112,10 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 	if previous != nil && previous.Revision > state.Revision {
 		return nil
 	}
-	known := &knownState{SiteState: state, readAt: time.Now(), leaseEnd: getLeaseEnd(list, m.clusterID, &state), mirrors: selectActiveMirrors(list, m.clusterID, &state)}
+	known := &knownState{
+		SiteState: state, readAt: time.Now(), leaseEnd: getLeaseEnd(list, m.clusterID, &state),
+		mirrors: selectActiveMirrors(list, m.clusterID, &state), mayPeerAcceptWrites: mayPeerAcceptWrites(list, &state),
+	}
 	if m.known.Store(known); previous == nil {
 		close(m.loaded)
 	}
@@ -153,6 +157,9 @@ func (m *Monitor) ListConditions() (conditions []api.Condition) {
 	}
 	if known.NeedsMerge {
 		addCondition(api.HealthWarning, "this former primary awaits its failback")
+	}
+	if known.mayPeerAcceptWrites {
+		addCondition(api.HealthWarning, "the former primary %s may still accept writes and miss takedowns: mirror this cluster to it, or run vodstore site forget", known.PeerID)
 	}
 	for _, target := range slices.Sorted(maps.Keys(known.mirrors)) {
 		processes := known.mirrors[target]

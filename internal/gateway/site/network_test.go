@@ -63,6 +63,8 @@ type modelSite struct {
 	local, remote   *client.Client
 	random          *lockedRandom
 	isFaulty, isCut atomic.Bool
+	// lostVersions has the keys of type video.Reference whose fragments are gone.
+	lostVersions    sync.Map
 	delayedRequests sync.WaitGroup
 	lifetime        context.Context //nolint:containedctx // It ends the delayed requests.
 }
@@ -95,6 +97,7 @@ func startModelSite(t *testing.T, name string, shardCount int, random *lockedRan
 		"GET /v1/videos/{id}/mirror": func(writer http.ResponseWriter, request *http.Request) error {
 			return s.GetMirrorState(writer, request, request.PathValue("id"))
 		},
+		"DELETE /v1/mirror/progress": s.DeleteProgress, "GET /v1/mirror/deleted-ids": s.ListDeletedIDs, "GET /v1/videos-at-risk": s.listVideosAtRisk,
 		"GET /v1/changes": s.listChanges, "GET /v1/videos": s.listVideos, "GET /v1/mirror/videos/{id}": s.sendRecord, "PUT /v1/mirror/videos/{id}": s.receiveRecord,
 	} {
 		s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -197,6 +200,17 @@ func (s *modelSite) listVideos(writer http.ResponseWriter, request *http.Request
 	var list api.VideoList
 	for _, placement := range placements {
 		list.Videos = append(list.Videos, api.Video{ID: placement.ID})
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+func (s *modelSite) listVideosAtRisk(writer http.ResponseWriter, request *http.Request) error {
+	var list api.RiskList
+	for key := range s.lostVersions.Range {
+		reference, _ := key.(video.Reference)
+		if placement, err := s.catalog.GetVersion(request.Context(), reference); err == nil && placement.Version == reference.Version {
+			list.Videos = append(list.Videos, api.VideoAtRisk{ID: reference.ID, Version: placement.GetPublicVersion().String(), AvailableFragments: video.DataFragments - 1})
+		}
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, list)
 }

@@ -18,7 +18,7 @@ import (
 // comparisonMargin exceeds the difference between the order of a write and the time of its commit.
 const comparisonMargin = 15 * time.Second
 
-// mirror has the checkpoints of all processes that divide one copy, by shard index.
+// mirror has the checkpoints of the processes that divide one copy.
 type mirror []api.MirrorProgress
 
 func formatProgressName(progress *api.MirrorProgress) string {
@@ -37,15 +37,20 @@ func listProgress(ctx context.Context, store *catalog.Catalog) (list []api.Mirro
 	return list, err
 }
 
-// groupMirrors returns the mirrors of which every process has a checkpoint that isSelected accepts.
+// groupMirrors returns the mirrors that have a checkpoint which isSelected accepts. One without progress stands for the absent processes of each.
 func groupMirrors(list []api.MirrorProgress, isSelected func(*api.MirrorProgress) bool) (mirrors []mirror) {
 	groups := map[string]mirror{}
 	for _, progress := range list {
 		if key := fmt.Sprint(progress.SourceID, progress.TargetID, progress.Epoch, progress.ShardCount); isSelected(&progress) {
-			if groups[key] = append(groups[key], progress); uint64(len(groups[key])) == progress.ShardCount {
-				mirrors = append(mirrors, groups[key])
-			}
+			groups[key] = append(groups[key], progress)
 		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		processes := groups[key]
+		if uint64(len(processes)) < processes[0].ShardCount {
+			processes = append(processes, api.MirrorProgress{Phase: api.PhaseTakedowns})
+		}
+		mirrors = append(mirrors, processes)
 	}
 	return mirrors
 }
@@ -83,17 +88,43 @@ func selectActiveMirrors(list []api.MirrorProgress, clusterID string, state *cat
 		})
 	}
 	for _, processes := range mirrors {
-		if other := active[processes[0].TargetID]; other == nil || findLatestTime([]mirror{processes}, getSourceTime).After(findLatestTime([]mirror{other}, getSourceTime)) {
+		if other := active[processes[0].TargetID]; other == nil || processes.isAheadOf(other) {
 			active[processes[0].TargetID] = processes
 		}
 	}
 	return active
 }
 
+// selectLatestMirror returns the one that has advanced last, or nil.
+func selectLatestMirror(mirrors map[string]mirror) (latest mirror) {
+	for _, processes := range mirrors {
+		if latest == nil || processes.isAheadOf(latest) {
+			latest = processes
+		}
+	}
+	return latest
+}
+
+func (m mirror) isAheadOf(other mirror) bool {
+	return findLatestTime([]mirror{m}, getSourceTime).After(findLatestTime([]mirror{other}, getSourceTime))
+}
+
+// getLeaseStart returns the time before which a standby has every takedown.
+func getLeaseStart(list []api.MirrorProgress, clusterID string, state *catalog.SiteState) time.Time {
+	currentAt := findLatestTime(listIncoming(list, clusterID, state), getTakedownTime)
+	return slices.MaxFunc([]time.Time{currentAt, state.Since}, time.Time.Compare)
+}
+
 // getLeaseEnd returns the time from which a standby may have missed a takedown for too long.
 func getLeaseEnd(list []api.MirrorProgress, clusterID string, state *catalog.SiteState) time.Time {
-	currentAt := findLatestTime(listIncoming(list, clusterID, state), getTakedownTime)
-	return slices.MaxFunc([]time.Time{currentAt, state.Since}, time.Time.Compare).Add(state.Lease)
+	return getLeaseStart(list, clusterID, state).Add(state.Lease)
+}
+
+// mayPeerAcceptWrites reports whether the site was promoted, and no mirror has seen its predecessor as a standby since.
+func mayPeerAcceptWrites(list []api.MirrorProgress, state *catalog.SiteState) bool {
+	return state.AwaitsMerge() && !slices.ContainsFunc(list, func(progress api.MirrorProgress) bool {
+		return progress.TargetID == state.PeerID && progress.Epoch >= state.Epoch || progress.SourceID == state.PeerID && progress.IsSourceDemoted && progress.Epoch+1 >= state.Epoch
+	})
 }
 
 // hasMirrored reports whether the target has the writes of a video from before cursor. The last of them was made at writtenAt.

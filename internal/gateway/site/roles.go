@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -58,7 +59,12 @@ func (s *Server) writeSite(writer http.ResponseWriter, request *http.Request, st
 	}
 	site := api.Site{
 		ClusterID: s.clusterID, Role: api.RolePrimary, Epoch: state.Epoch, Revision: state.Revision, PeerID: state.PeerID, Since: state.Since.UTC(),
-		NeedsMerge: state.NeedsMerge, Time: ticket.IssuedAt.UTC(), Ticket: []byte(schema.EncodeValue(ticket)),
+		NeedsMerge: state.NeedsMerge, LeaseSeconds: state.Lease.Seconds(), Time: ticket.IssuedAt.UTC(), Ticket: []byte(schema.EncodeValue(ticket)),
+	}
+	if recordsFacts, err := s.catalog.RecordsSiteFacts(request.Context()); err != nil {
+		return err
+	} else if recordsFacts {
+		site.Incarnation = formatIncarnation(&state, ticket.Incarnation)
 	}
 	for _, key := range s.GetSigningKeys() {
 		site.SigningKeys = append(site.SigningKeys, hex.EncodeToString(hmac.New(sha256.New, []byte(key)).Sum(nil)[:4]))
@@ -69,25 +75,29 @@ func (s *Server) writeSite(writer http.ResponseWriter, request *http.Request, st
 		}
 	}
 	if state.IsStandby {
-		if site.Role, site.LeaseSeconds = api.RoleStandby, state.Lease.Seconds(); withMirrors {
+		if site.Role = api.RoleStandby; withMirrors {
 			site.ServesUntil = getLeaseEnd(site.Mirrors, s.clusterID, &state).UTC()
 		}
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, site)
 }
 
+func formatIncarnation(state *catalog.SiteState, catalogIncarnation uint64) string {
+	return fmt.Sprintf("%x-%x", catalogIncarnation, state.FollowingID)
+}
+
 // editSite applies edit to the state of expectedRevision. A repeated request succeeds if edit changes nothing.
-func (s *Server) editSite(writer http.ResponseWriter, request *http.Request, expectedRevision int64, edit func(*catalog.SiteState)) error {
-	state, err := s.catalog.EditSite(request.Context(), func(state *catalog.SiteState) error {
+func (s *Server) editSite(ctx context.Context, expectedRevision int64, edit func(*catalog.SiteState)) (catalog.SiteState, error) {
+	return s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {
 		previous := *state
 		if edit(state); *state != previous && previous.Revision != expectedRevision {
 			return fmt.Errorf("%w: its revision is %d, expected %d", catalog.ErrSiteChanged, previous.Revision, expectedRevision)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
+}
+
+func (s *Server) writeEditedSite(writer http.ResponseWriter, request *http.Request, state catalog.SiteState) error {
 	_ = s.Refresh(request.Context()) // The next poll repeats it.
 	return s.writeSite(writer, request, state, true)
 }
@@ -104,7 +114,12 @@ func (s *Server) Promote(writer http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
-	return s.editSite(writer, request, body.Revision, func(state *catalog.SiteState) {
+	recordsFacts, levelErr := s.catalog.RecordsSiteFacts(request.Context())
+	fence, err := s.catalog.GetFence(request.Context())
+	if err = cmp.Or(levelErr, err); err != nil {
+		return err
+	}
+	state, err := s.editSite(request.Context(), body.Revision, func(state *catalog.SiteState) {
 		if state.NeedsMerge { // Its successor lacks the writes that it has not copied from here.
 			outgoing := groupMirrors(list, func(progress *api.MirrorProgress) bool {
 				return s.isOutgoing(*progress) && progress.TargetID == state.PeerID
@@ -113,8 +128,15 @@ func (s *Server) Promote(writer http.ResponseWriter, request *http.Request) erro
 			state.DivergedAt = findLatestTime(outgoing, getCaughtUpTime).UTC()
 		} else if state.IsStandby {
 			state.Site = state.Promote(s.catalog.Now(), findLatestTime(listIncoming(list, s.clusterID, state), getSourceTime))
+			if recordsFacts {
+				state.BaseEpoch, state.BaseIncarnation = state.Epoch, fence.Incarnation
+			}
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return s.writeEditedSite(writer, request, state)
 }
 
 // Demote implements POST /v1/site/demote.
@@ -127,16 +149,55 @@ func (s *Server) Demote(writer http.ResponseWriter, request *http.Request) error
 	} else if update.PrimaryID == s.clusterID || len(update.PrimaryID) > 128 {
 		return api.NewProblem(http.StatusBadRequest, "primary_id is %.140q, expected the ID of another cluster", update.PrimaryID)
 	}
-	return s.editSite(writer, request, update.Revision, func(state *catalog.SiteState) {
-		if !state.IsStandby {
-			state.Site = state.Demote(s.catalog.Now())
+	ctx := request.Context()
+	list, err := listProgress(ctx, s.catalog)
+	if err != nil {
+		return err
+	}
+	var continued []mirror
+	state, err := s.editSite(ctx, update.Revision, func(state *catalog.SiteState) {
+		if continued = nil; state.IsStandby && !state.NeedsMerge && update.PrimaryID == state.PeerID && update.Epoch > state.Epoch {
+			continued, state.Since = listIncoming(list, s.clusterID, state), getLeaseStart(list, s.clusterID, state).UTC()
 		}
-		if !update.CurrentAt.IsZero() && update.CurrentAt.Before(state.Since) {
-			state.Since = update.CurrentAt.UTC()
-		}
-		state.PeerID, state.Epoch, state.NeedsMerge = cmp.Or(update.PrimaryID, state.PeerID), max(state.Epoch, update.Epoch), state.NeedsMerge && !update.IsMerged
-		state.Lease = cmp.Or(time.Duration(update.LeaseSeconds*float64(time.Second)), state.Lease, DefaultLease)
+		s.applyUpdate(state, &update, list)
 	})
+	if err != nil {
+		return err
+	}
+	for _, progress := range slices.Concat(continued...) { // The primary's log outlasts its demotion and promotion.
+		if progress.Epoch = state.Epoch; progress.ShardCount > 0 {
+			if err := s.storeProgress(ctx, &progress); err != nil {
+				return err
+			}
+		}
+	}
+	return s.writeEditedSite(writer, request, state)
+}
+
+// applyUpdate makes state that of a standby. list has the checkpoints.
+func (s *Server) applyUpdate(state *catalog.SiteState, update *api.StandbyUpdate, list []api.MirrorProgress) {
+	lease := time.Duration(update.LeaseSeconds * float64(time.Second))
+	beginsToFollow := !state.IsStandby || update.PrimaryID != "" && update.PrimaryID != state.PeerID
+	if !state.IsStandby {
+		standbys := selectActiveMirrors(list, s.clusterID, state)
+		state.Site = state.Demote(s.catalog.Now())
+		// Without a report of the promotion, a standby may have been promoted at any time since its last checkpoint.
+		if latest := selectLatestMirror(standbys); update.PrimaryID == "" && latest != nil {
+			update.CurrentAt = cmp.Or(update.CurrentAt, findLatestTime([]mirror{latest}, getSourceTime))
+			lease = cmp.Or(lease, time.Duration(latest[0].LeaseSeconds*float64(time.Second)))
+		}
+	}
+	if beginsToFollow {
+		state.FollowingID = rand.Uint64()
+	}
+	if !update.CurrentAt.IsZero() && update.CurrentAt.Before(state.Since) {
+		state.Since = update.CurrentAt.UTC()
+	}
+	state.PeerID, state.Epoch, state.NeedsMerge = cmp.Or(update.PrimaryID, state.PeerID), max(state.Epoch, update.Epoch), state.NeedsMerge && !update.IsMerged
+	state.Lease, state.IsPeerSettled = cmp.Or(lease, state.Lease, DefaultLease), state.IsPeerSettled && state.NeedsMerge && update.PrimaryID == ""
+	if !state.NeedsMerge {
+		state.BaseEpoch, state.BaseIncarnation = 0, 0
+	}
 }
 
 // PutProgress implements PUT /v1/mirror/progress.
@@ -148,12 +209,16 @@ func (s *Server) PutProgress(writer http.ResponseWriter, request *http.Request) 
 		return api.NewProblem(http.StatusBadRequest, "the checkpoint is that of shard %d of %d from cluster %.40q to %.40q, expected a valid shard and cluster %q at one end",
 			progress.ShardIndex, progress.ShardCount, progress.SourceID, progress.TargetID, s.clusterID)
 	}
-	if err := s.recordStandby(request.Context(), progress); err != nil {
-		return err
+	ctx := request.Context()
+	state, err := s.catalog.GetSite(ctx)
+	isCurrent := true
+	if err == nil && s.isOutgoing(progress) {
+		err = s.recordStandby(ctx, &state, &progress)
+	} else if err == nil {
+		isCurrent, err = s.isOfPresentStandby(ctx, &state, &progress)
 	}
-	encoded, err := json.Marshal(progress)
-	if err == nil {
-		err = s.catalog.PutMirrorProgress(request.Context(), formatProgressName(&progress), string(encoded))
+	if err == nil && isCurrent {
+		err = s.storeProgress(ctx, &progress)
 	}
 	if err == nil {
 		writer.WriteHeader(http.StatusNoContent)
@@ -161,15 +226,50 @@ func (s *Server) PutProgress(writer http.ResponseWriter, request *http.Request) 
 	return err
 }
 
-// recordStandby makes the source of progress record its repeated takedowns from now on, also after a rebuild has dropped the checkpoints.
-func (s *Server) recordStandby(ctx context.Context, progress api.MirrorProgress) error {
-	if !s.isOutgoing(progress) {
-		return nil
-	} else if state, err := s.catalog.GetSite(ctx); err != nil || state.Revision > 0 {
+func (s *Server) storeProgress(ctx context.Context, progress *api.MirrorProgress) error {
+	encoded, err := json.Marshal(progress)
+	if err != nil {
 		return err
+	}
+	return s.catalog.PutMirrorProgress(ctx, formatProgressName(progress), string(encoded))
+}
+
+// isOfPresentStandby reports whether an incoming checkpoint describes what this cluster stores. The process of any other
+// sees the change at its next poll. A promoted site takes the report that its predecessor was demoted.
+func (s *Server) isOfPresentStandby(ctx context.Context, state *catalog.SiteState, progress *api.MirrorProgress) (bool, error) {
+	if progress.SourceID != state.PeerID || !state.IsStandby {
+		return progress.SourceID == state.PeerID && progress.IsSourceDemoted, nil
+	} else if progress.Epoch != state.Epoch || progress.TargetIncarnation == "" {
+		return progress.Epoch == state.Epoch, nil
+	}
+	fence, err := s.catalog.GetFence(ctx)
+	return progress.TargetIncarnation == formatIncarnation(state, fence.Incarnation), err
+}
+
+// recordStandby makes the source of progress record its repeated takedowns from now on, also after a rebuild has dropped the checkpoints.
+func (s *Server) recordStandby(ctx context.Context, known *catalog.SiteState, progress *api.MirrorProgress) error {
+	if known.Revision > 0 {
+		if progress.Epoch < known.Epoch || progress.Phase.IsMerge() {
+			return nil
+		}
+		return s.settlePeer(ctx, known, progress.TargetID)
 	}
 	_, err := s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {
 		state.HasStandby = state.HasStandby || state.Revision == 0
+		return nil
+	})
+	return err
+}
+
+// settlePeer ends the wait of a promoted site for the failback of clusterID.
+func (s *Server) settlePeer(ctx context.Context, known *catalog.SiteState, clusterID string) error {
+	if !known.AwaitsMerge() || known.PeerID != clusterID {
+		return nil
+	}
+	_, err := s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {
+		if state.Revision == known.Revision {
+			state.IsPeerSettled, state.BaseEpoch, state.BaseIncarnation = true, 0, 0
+		}
 		return nil
 	})
 	return err
@@ -180,7 +280,11 @@ func (s *Server) DeleteProgress(writer http.ResponseWriter, request *http.Reques
 	target := request.URL.Query().Get("target")
 	if target == "" || target == s.clusterID {
 		return api.NewProblem(http.StatusBadRequest, "target is %q, expected the ID of another cluster", target)
-	} else if err := s.catalog.DeleteMirrorProgress(request.Context(), target+"/"); err != nil {
+	}
+	ctx := request.Context()
+	if state, err := s.catalog.GetSite(ctx); err != nil {
+		return err
+	} else if err := cmp.Or(s.settlePeer(ctx, &state, target), s.catalog.DeleteMirrorProgress(ctx, target+"/")); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -70,6 +70,19 @@ func encodeSnapshot(snapshot *catalog.Snapshot) api.Snapshot {
 	return api.Snapshot{ID: snapshot.ID, State: encodeChecked(snapshot), Exists: snapshot.Current != nil}
 }
 
+// ListDeletedIDs implements GET /v1/mirror/deleted-ids.
+func (s *Server) ListDeletedIDs(writer http.ResponseWriter, request *http.Request) error {
+	limit, err := httpio.ParsePositiveParameter(request, "limit", catalog.MaxListLimit)
+	if err != nil {
+		return err
+	}
+	ids, cursor, err := s.catalog.ListDeletedIDs(request.Context(), request.URL.Query().Get("after"), min(limit, catalog.MaxListLimit))
+	if err != nil {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, api.DeletedIDList{IDs: append([]string{}, ids...), NextAfter: cursor})
+}
+
 // GetSnapshots implements GET /v1/mirror/snapshots. A video that cannot be read fails by itself.
 func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request) error {
 	ctx, ids := request.Context(), request.URL.Query()["id"]

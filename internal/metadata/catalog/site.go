@@ -20,6 +20,9 @@ import (
 // siteID is the ID whose deny list has the video.Site, which markers and backups therefore preserve.
 const siteID = "vodstore.site.c1f0e6b2a9d4"
 
+// siteFactsFormatLevel is that from which all nodes record the writes of a promoted site, and read the record of an expiry.
+const siteFactsFormatLevel = 6
+
 var (
 	// ErrStandby refuses a client's write.
 	ErrStandby = errors.New("this cluster is a standby, which only its mirror may change: write to the primary, or run vodstore site promote")
@@ -61,6 +64,15 @@ func (c *Catalog) GetSite(ctx context.Context) (SiteState, error) {
 		return SiteState{}, err
 	}
 	return decodeSite(results[0])
+}
+
+// RecordsSiteFacts reports whether all nodes have siteFactsFormatLevel. It reads the registry unless a NodeWatcher has seen that.
+func (c *Catalog) RecordsSiteFacts(ctx context.Context) (bool, error) {
+	if c.GetFormatLevel() >= siteFactsFormatLevel {
+		return true, nil
+	}
+	nodes, err := c.ListNodes(ctx)
+	return err == nil && cluster.GetLowestFormatLevel(nodes) >= siteFactsFormatLevel, err
 }
 
 // EditSite stores the changes of edit, which it may call repeatedly. Once it has succeeded, no write of an earlier role commits.
