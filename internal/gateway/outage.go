@@ -33,9 +33,9 @@ type outageState struct {
 	prover    markerquorum.Prover
 	fallback  *fallback.Reader
 	readiness *readiness.Monitor
-	// listener and connections are those of the public port.
+	// listener is that of the public port. connections also has those of the S3 port.
 	listener    *readiness.Listener
-	connections atomic.Pointer[descriptors.Listener]
+	connections atomic.Pointer[descriptors.Pool]
 }
 
 // setStarved makes clients fail over at once, in a way that needs no further CPU time (journal/readiness.md).

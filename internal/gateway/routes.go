@@ -22,7 +22,11 @@ import (
 const tusHeaders = "Location, Upload-Offset, Upload-Length, Upload-Metadata, Upload-Expires, Tus-Resumable, Tus-Version, Tus-Extension, Tus-Max-Size"
 
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {
-	g.rest.Staging = g.newStagingStore(ctx)
+	// The store serves the requests that a shutdown lets finish.
+	storeContext, stopStore := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopStore()
+	g.rest.Staging = g.newStagingStore(storeContext)
+	g.outage.connections.Store(descriptors.NewPool(ctx))
 	handler, err := g.newHandler(ctx)
 	if err != nil {
 		return err
@@ -38,8 +42,8 @@ func (g *gateway) serveHTTP(ctx context.Context, listener net.Listener, handler 
 	// The deadline of a stream has no effect while its connection is blocked.
 	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: time.Minute}
 	server.ConnContext = response.AddConnection
-	limited := descriptors.LimitConnections(ctx, server, listener)
-	g.outage.connections.Store(limited)
+	limited := descriptors.LimitConnections(ctx, listener, g.outage.connections.Load())
+	server.ConnState = limited.RecordState
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {
 			return server.Serve(limited)

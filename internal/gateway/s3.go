@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/adminapi"
@@ -30,10 +30,15 @@ func (g *gateway) checkStagingReady(ctx context.Context) error {
 			return err
 		}
 	}
+	_, err := g.waitForTime(ctx)
+	return err
+}
+
+func (g *gateway) waitForTime(ctx context.Context) (time.Time, error) {
 	if !g.waitForClock(ctx) {
-		return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting, and has yet to check its clock")
+		return time.Time{}, api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting, and has yet to check its clock")
 	}
-	return nil
+	return g.clock.Now(), nil
 }
 
 // serveS3 returns at once without --s3-listen.
@@ -41,11 +46,14 @@ func (g *gateway) serveS3(ctx context.Context, store *staging.Store) error {
 	if g.config.S3Listen == "" {
 		return nil
 	}
+	listener, err := net.Listen("tcp", g.config.S3Listen)
+	if err != nil {
+		return err
+	}
+	config := s3api.Config{Store: store, Secrets: g.secrets, Logger: g.node.Logger, ReadClock: g.waitForTime, Connections: g.outage.connections.Load()}
+	if g.config.TLSCertificate != "" {
+		config.TLS = g.newTLSConfig()
+	}
 	go store.Run(ctx)
-	return s3api.Serve(ctx, g.config.S3Listen, s3api.Config{Store: store, Secrets: g.secrets, Logger: g.node.Logger, WrapListener: func(listener net.Listener) net.Listener {
-		if g.config.TLSCertificate == "" {
-			return listener
-		}
-		return tls.NewListener(listener, g.newTLSConfig())
-	}})
+	return s3api.Serve(ctx, listener, config)
 }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -23,11 +24,8 @@ const (
 	retryInterval   = 10 * time.Millisecond
 )
 
-// Listener counts the connections of one http.Server.
-type Listener struct {
-	net.Listener
-	ctx context.Context
-
+// Pool counts connections against one limit.
+type Pool struct {
 	mutex    sync.Mutex
 	maxCount int
 	// connections has each open connection, with its element of idle or nil.
@@ -40,59 +38,91 @@ type idleConnection struct {
 	since time.Time
 }
 
-// LimitConnections sets server.ConnState, and returns the listener that server must serve until ctx ends. Near the limit
-// on open files, that closes the connection which has been idle for longest, or else leaves new ones in the kernel's queue.
-func LimitConnections(ctx context.Context, server *http.Server, listener net.Listener) *Listener {
-	return limitConnections(ctx, server, listener, GetUsage)
+// NewPool returns a pool whose limit follows the process's free descriptors until ctx ends. All public ports share it.
+func NewPool(ctx context.Context) *Pool { return newPool(ctx, GetUsage) }
+
+func newPool(ctx context.Context, getUsage func() Usage) *Pool {
+	pool := NewFixedPool(0)
+	go wait.Repeat(ctx, SampleInterval, func() { pool.updateMaxCount(getUsage) })
+	return pool
 }
 
-func limitConnections(ctx context.Context, server *http.Server, listener net.Listener, getUsage func() Usage) *Listener {
-	l := &Listener{Listener: listener, ctx: ctx, connections: map[net.Conn]*list.Element{}}
-	server.ConnState = l.recordState
-	go wait.Repeat(ctx, SampleInterval, func() { l.updateMaxCount(getUsage) })
-	return l
+// NewFixedPool returns a pool for maxCount connections.
+func NewFixedPool(maxCount int) *Pool {
+	return &Pool{maxCount: maxCount, connections: map[net.Conn]*list.Element{}}
 }
 
-func (l *Listener) updateMaxCount(getUsage func() Usage) {
-	l.mutex.Lock()
-	connectionCount := len(l.connections)
-	l.mutex.Unlock()
-	usage := getUsage() // Connections that are accepted meanwhile lower maxCount until the next sample.
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	otherCount := max(0, usage.OpenCount-connectionCount)
-	l.maxCount = max(int(maxOpenShare*float64(usage.Limit))-otherCount, int(minConnectionShare*float64(usage.Limit)))
+// Listener keeps the connections of one server within its pools.
+type Listener struct {
+	net.Listener
+	ctx   context.Context
+	pools []*Pool
 }
 
-func (l *Listener) recordState(connection net.Conn, state http.ConnState) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	element, isOpen := l.connections[connection]
-	if element != nil {
-		l.idle.Remove(element)
-	}
-	switch {
-	case state == http.StateNew || isOpen && state == http.StateIdle:
-		l.connections[connection] = l.idle.PushBack(idleConnection{connection, time.Now()})
-	case isOpen && state == http.StateActive:
-		l.connections[connection] = nil
-	default:
-		delete(l.connections, connection)
+// LimitConnections returns a listener whose server must call RecordState. Until ctx ends, a full pool closes
+// the connection which has been idle for longest, or else leaves new ones in the kernel's queue.
+func LimitConnections(ctx context.Context, listener net.Listener, pools ...*Pool) *Listener {
+	return &Listener{Listener: listener, ctx: ctx, pools: pools}
+}
+
+// RecordState serves as http.Server.ConnState.
+func (l *Listener) RecordState(connection net.Conn, state http.ConnState) {
+	for _, pool := range l.pools {
+		pool.recordState(connection, state)
 	}
 }
 
 // Accept implements net.Listener. The server reports each connection as new before it calls Accept again.
 func (l *Listener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	for err == nil && !l.closeExcessConnections() && wait.Sleep(l.ctx, retryInterval) {
+	for isTemporary(err) && wait.Sleep(l.ctx, retryInterval) {
+		connection, err = l.Listener.Accept()
+	}
+	for _, pool := range l.pools {
+		for err == nil && !pool.closeExcessConnections() && wait.Sleep(l.ctx, retryInterval) {
+		}
 	}
 	return connection, err
 }
 
+// isTemporary reports a lack of descriptors or memory, or the failure of one connection.
+func isTemporary(err error) bool {
+	code, _ := errors.AsType[syscall.Errno](err)
+	return code.Temporary() || code == syscall.ENOBUFS || code == syscall.ENOMEM
+}
+
+func (p *Pool) updateMaxCount(getUsage func() Usage) {
+	p.mutex.Lock()
+	connectionCount := len(p.connections)
+	p.mutex.Unlock()
+	usage := getUsage() // Connections that are accepted meanwhile lower maxCount until the next sample.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	otherCount := max(0, usage.OpenCount-connectionCount)
+	p.maxCount = max(int(maxOpenShare*float64(usage.Limit))-otherCount, int(minConnectionShare*float64(usage.Limit)))
+}
+
+func (p *Pool) recordState(connection net.Conn, state http.ConnState) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	element, isOpen := p.connections[connection]
+	if element != nil {
+		p.idle.Remove(element)
+	}
+	switch {
+	case state == http.StateNew || isOpen && state == http.StateIdle:
+		p.connections[connection] = p.idle.PushBack(idleConnection{connection, time.Now()})
+	case isOpen && state == http.StateActive:
+		p.connections[connection] = nil
+	default:
+		delete(p.connections, connection)
+	}
+}
+
 // closeExcessConnections reports whether another connection fits.
-func (l *Listener) closeExcessConnections() bool {
+func (p *Pool) closeExcessConnections() bool {
 	for {
-		excess, hasRoom := l.takeExcessConnection()
+		excess, hasRoom := p.takeExcessConnection()
 		if excess == nil {
 			return hasRoom
 		} else if encrypted, isTLS := excess.(*tls.Conn); isTLS {
@@ -102,23 +132,23 @@ func (l *Listener) closeExcessConnections() bool {
 	}
 }
 
-func (l *Listener) takeExcessConnection() (excess net.Conn, hasRoom bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	oldest, hasRoom := l.idle.Front(), len(l.connections) < l.maxCount
+func (p *Pool) takeExcessConnection() (excess net.Conn, hasRoom bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	oldest, hasRoom := p.idle.Front(), len(p.connections) < p.maxCount
 	if !hasRoom && oldest != nil && time.Since(oldest.Value.(idleConnection).since) >= minIdleDuration {
-		excess = l.idle.Remove(oldest).(idleConnection).Conn
-		delete(l.connections, excess)
+		excess = p.idle.Remove(oldest).(idleConnection).Conn
+		delete(p.connections, excess)
 	}
 	return excess, hasRoom
 }
 
-// ShutDownConnections ends all connections. On a starved process, other goroutines wait behind all
-// handlers, and so does this one once it is preempted, so both are tried.
-func (l *Listener) ShutDownConnections() {
-	l.mutex.Lock()
-	connections := slices.Collect(maps.Keys(l.connections))
-	l.mutex.Unlock()
+// ShutDownConnections ends the connections that are a syscall.Conn, which those of S3 encoders are not. On a starved
+// process, other goroutines wait behind all handlers, and so does this one once it is preempted, so both are tried.
+func (p *Pool) ShutDownConnections() {
+	p.mutex.Lock()
+	connections := slices.Collect(maps.Keys(p.connections))
+	p.mutex.Unlock()
 	for _, connection := range connections {
 		go shutDownConnection(connection)
 	}
@@ -132,7 +162,11 @@ func shutDownConnection(connection net.Conn) {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
-	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+	exposed, isExposed := connection.(syscall.Conn)
+	if !isExposed {
+		return
+	}
+	if socket, err := exposed.SyscallConn(); err == nil {
 		// The connection may have ended already. A raw call keeps the processor.
 		_ = socket.Control(func(descriptor uintptr) {
 			_, _, _ = syscall.RawSyscall(syscall.SYS_SHUTDOWN, descriptor, syscall.SHUT_RDWR, 0)

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,7 +43,8 @@ func startServer(t *testing.T, released chan struct{}) pipeListener {
 	})}
 	ctx, cancel := context.WithCancel(t.Context())
 	listener := make(pipeListener, 10)
-	limited := limitConnections(ctx, server, listener, func() Usage { return Usage{OpenCount: 20, Limit: 20} })
+	limited := LimitConnections(ctx, listener, newPool(ctx, func() Usage { return Usage{OpenCount: 20, Limit: 20} }))
+	server.ConnState = limited.RecordState
 	go func() { _ = server.Serve(limited) }()
 	t.Cleanup(func() { cancel(); server.Close() })
 	synctest.Wait()
@@ -100,17 +103,39 @@ func TestNewConnectionWaitsWhileAllOthersHaveRequests(t *testing.T) {
 }
 
 func TestShutDownConnectionsEndsAWaitingRequest(t *testing.T) {
-	var limited *Listener
+	pool := NewPool(t.Context())
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		limited.ShutDownConnections()
+		pool.ShutDownConnections()
 		<-request.Context().Done()
 	}))
-	limited = LimitConnections(t.Context(), server.Config, server.Listener)
-	server.Listener = limited
+	limited := LimitConnections(t.Context(), server.Listener, pool)
+	server.Listener, server.Config.ConnState = limited, limited.RecordState
 	server.StartTLS()
 	defer server.Close()
 	if response, err := server.Client().Get(server.URL); err == nil {
 		require.NoError(t, response.Body.Close())
 		t.Fatalf("status=%d, expected no response", response.StatusCode)
 	}
+}
+
+// exhaustedListener fails as without descriptors, failureCount times.
+type exhaustedListener struct {
+	pipeListener
+	failureCount int
+}
+
+func (l *exhaustedListener) Accept() (net.Conn, error) {
+	if l.failureCount--; l.failureCount >= 0 {
+		return nil, &net.OpError{Op: "accept", Err: os.NewSyscallError("accept4", syscall.EMFILE)}
+	}
+	return l.pipeListener.Accept()
+}
+
+func TestAcceptOutlastsALackOfDescriptors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := &exhaustedListener{make(pipeListener, 1), 3}
+		listener.dial()
+		_, err := LimitConnections(t.Context(), listener, NewFixedPool(1)).Accept()
+		require.NoError(t, err)
+	})
 }

@@ -1,9 +1,10 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -63,35 +64,44 @@ func (s *server) checkAccessKey(accessKeyID string, scopes []credentials.Scope) 
 	return holder, nil
 }
 
-// runCall authorizes a request and translates the error of call. call does not end with the connection,
-// because ffmpeg closes that before the response.
-func runCall[T any](s *server, request context.Context, scopes []credentials.Scope, call func(context.Context) (T, error)) (result T, err error) {
-	holder, err := s.checkScopes(request, scopes)
+// runCall is runWrite for a read, or for a write without options of its own.
+func runCall[T any](s *server, request context.Context, scopes []credentials.Scope, call func(context.Context) (T, error)) (T, error) {
+	return runWrite(s, request, scopes, nil, func(ctx context.Context, _ options) (T, error) { return call(ctx) })
+}
+
+// runWrite authorizes a request, refuses the options that call does not apply, and translates the error of call.
+// call ends with its token's revocation, but not with the connection, because ffmpeg closes that before the response.
+func runWrite[T any](s *server, request context.Context, scopes []credentials.Scope, applied optionNames, call func(context.Context, options) (T, error)) (result T, err error) {
+	accessKeyID, connection := getAccessKeyID(request), getRequest(request).Conn()
+	holder, err := s.checkAccessKey(accessKeyID, scopes)
+	if err != nil {
+		return result, s.translateError(err)
+	}
+	actor := video.Actor{TokenName: holder.Name, Address: getRequest(request).RemoteIP().String()}
+	ctx, stopWatching := s.Secrets.WatchAccess(catalog.WithActor(s.ctx, actor), func() error {
+		_, err := s.checkAccessKey(accessKeyID, scopes)
+		return err
+	}, func() { _ = connection.SetReadDeadline(time.Now()) }) // It fails only for a closed connection.
+	defer stopWatching()
+	var values options
+	if !getRequest(request).IsGet() && !getRequest(request).IsHead() {
+		values = readOptions(request)
+		err = values.check(applied)
+	}
 	if err == nil {
-		actor := video.Actor{TokenName: holder.Name}
-		if connection, found := request.(interface{ RemoteIP() net.IP }); found {
-			actor.Address = connection.RemoteIP().String()
-		}
-		result, err = call(catalog.WithActor(s.ctx, actor))
-		if body := getRawBody(request); err != nil && body != nil { // Some clients read no response while they send.
-			_, _ = io.CopyN(io.Discard, body, maxDiscardedBytes)
-		}
+		result, err = call(ctx, values)
+	}
+	if err != nil && ctx.Err() == nil && getRequest(request).Request.Header.ContentLength() <= maxDiscardedBytes {
+		_, _ = io.CopyN(io.Discard, openRawBody(request), maxDiscardedBytes) // Some clients read no response while they send.
+	} else if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return result, s.translateError(err)
 }
 
-func runVoidCall(s *server, request context.Context, scopes []credentials.Scope, call func(context.Context) error) error {
-	_, err := runCall(s, request, scopes, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) })
+func runVoidWrite(s *server, request context.Context, scopes []credentials.Scope, applied optionNames, call func(context.Context, options) error) error {
+	_, err := runWrite(s, request, scopes, applied, func(ctx context.Context, values options) (struct{}, error) { return struct{}{}, call(ctx, values) })
 	return err
-}
-
-// getRawBody returns nil unless the request has a body that has not been buffered.
-func getRawBody(request context.Context) io.Reader {
-	if buffered, found := request.(interface{ RequestBodyStream() io.Reader }); !found || buffered.RequestBodyStream() == nil {
-		return nil
-	}
-	body, _ := request.Value(string(utils.ContextKeyBodyStream)).(io.Reader)
-	return body
 }
 
 // revocableBody ends a download after the revocation of its token.
@@ -110,29 +120,4 @@ func (b *revocableBody) Read(destination []byte) (int, error) {
 		}
 	}
 	return b.ReadCloser.Read(destination)
-}
-
-// requestBody refuses a body that ends after the revocation of its token, and attributes failed reads to the client.
-type requestBody struct {
-	io.Reader
-	checkToken func() error
-}
-
-func (s *server) guardBody(request context.Context, body io.Reader) io.Reader {
-	return requestBody{body, func() error {
-		_, err := s.checkScopes(request, writeScopes)
-		return err
-	}}
-}
-
-func (b requestBody) Read(destination []byte) (int, error) {
-	count, err := b.Reader.Read(destination)
-	if err == io.EOF {
-		if err := b.checkToken(); err != nil {
-			return 0, err
-		}
-	} else if err != nil {
-		return count, describeBodyError(err)
-	}
-	return count, err
 }

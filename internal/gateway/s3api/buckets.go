@@ -66,9 +66,9 @@ func (s *server) ListBuckets(request context.Context, input s3response.ListBucke
 }
 
 func (s *server) CreateBucket(request context.Context, input *s3.CreateBucketInput, _ []byte) error {
-	return runVoidCall(s, request, writeScopes, func(ctx context.Context) error {
-		if aws.ToBool(input.ObjectLockEnabledForBucket) {
-			return s3err.GetAPIError(s3err.ErrNotImplemented)
+	return runVoidWrite(s, request, writeScopes, createBucketOptions, func(ctx context.Context, _ options) error {
+		if aws.ToBool(input.ObjectLockEnabledForBucket) || len(input.CreateBucketConfiguration.Tags) > 0 {
+			return newNotImplemented("object locks and tags")
 		}
 		_, err := s.Store.GetBucket(ctx, *input.Bucket)
 		if errors.Is(err, staging.ErrNoBucket) { // As in the region us-east-1, an existing bucket is no error.
@@ -79,7 +79,7 @@ func (s *server) CreateBucket(request context.Context, input *s3.CreateBucketInp
 }
 
 func (s *server) DeleteBucket(request context.Context, bucket string) error {
-	return runVoidCall(s, request, deleteScopes, func(ctx context.Context) error { return s.Store.DeleteBucket(ctx, strings.Clone(bucket)) })
+	return runVoidWrite(s, request, deleteScopes, nil, func(ctx context.Context, _ options) error { return s.Store.DeleteBucket(ctx, strings.Clone(bucket)) })
 }
 
 // listing is a staging.Page in the types of S3.
@@ -124,6 +124,11 @@ func omitEmpty(value *string) *string {
 }
 
 func (s *server) ListObjects(request context.Context, input *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
+	for name, value := range readOptions(request) { // versitygw routes the reads of a bucket that it does not know here.
+		if name[0] == '?' && value == "" && !(optionNames{"?prefix", "?delimiter", "?marker", "?max-keys", "?encoding-type", "?"}).contains(name) {
+			return s3response.ListObjectsResult{}, newNotImplemented(name)
+		}
+	}
 	page, err := s.listPage(request, input.Bucket, input.Prefix, input.Delimiter, aws.ToString(input.Marker), input.MaxKeys)
 	page.addOwners()
 	return s3response.ListObjectsResult{

@@ -2,8 +2,12 @@ package s3api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/sovira/vodstore/internal/gateway/service"
@@ -69,8 +73,26 @@ func describeBodyError(err error) error {
 func refuseOptions(name string, options ...*string) error {
 	for _, option := range options {
 		if option != nil && *option != "" {
-			return s3err.APIError{Code: "NotImplemented", HTTPStatusCode: http.StatusNotImplemented, Description: "vodstore does not support " + name}
+			return newNotImplemented(name)
 		}
 	}
 	return nil
+}
+
+func newNotImplemented(name string) error {
+	return s3err.APIError{Code: "NotImplemented", HTTPStatusCode: http.StatusNotImplemented, Description: fmt.Sprintf("vodstore does not support %.200s", name)}
+}
+
+// writeError responds in a middleware, and returns the description of err.
+func (s *server) writeError(request fiber.Ctx, err error) (description string) {
+	failure, _ := errors.AsType[s3err.S3Error](s.translateError(err))
+	requestID, hostID := utils.EnsureRequestIDs(request)
+	writeFailure(request.RequestCtx(), failure, requestID, hostID)
+	return failure.BaseError().Description
+}
+
+func writeFailure(request *fasthttp.RequestCtx, failure s3err.S3Error, requestID, hostID string) {
+	request.SetContentType(fiber.MIMEApplicationXML)
+	request.SetStatusCode(failure.StatusCode())
+	request.SetBody(failure.XMLBody(requestID, hostID))
 }

@@ -50,6 +50,10 @@ type connection struct {
 	// previous is closed once all earlier connections have called register for their first request.
 	previous <-chan struct{}
 	register func()
+
+	mutex sync.Mutex
+	// readDeadline, unless zero, replaces idleTimeout.
+	readDeadline time.Time
 }
 
 func findConnection(wrapped net.Conn) *connection {
@@ -59,8 +63,19 @@ func findConnection(wrapped net.Conn) *connection {
 	return wrapped.(*connection)
 }
 
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readDeadline = deadline
+	return c.Conn.SetReadDeadline(deadline)
+}
+
 func (c *connection) Read(destination []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(idleTimeout)) // It fails only if Read does.
+	c.mutex.Lock()
+	if c.readDeadline.IsZero() {
+		_ = c.Conn.SetReadDeadline(time.Now().Add(idleTimeout)) // It fails only if Read does.
+	}
+	c.mutex.Unlock()
 	return c.Conn.Read(destination)
 }
 

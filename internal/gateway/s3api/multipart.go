@@ -3,41 +3,38 @@ package s3api
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"math"
+	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/sovira/vodstore/internal/gateway/staging"
 )
 
 func (s *server) CreateMultipartUpload(request context.Context, input s3response.CreateMultipartUploadInput) (s3response.InitiateMultipartUploadResult, error) {
-	return runCall(s, request, writeScopes, func(ctx context.Context) (result s3response.InitiateMultipartUploadResult, err error) {
-		if err = refuseWriteOptions(nil, nil, input.Tagging, input.SSECustomerAlgorithm); err == nil {
-			headers := representation{input.ContentType, input.ContentEncoding, input.ContentLanguage, input.ContentDisposition, input.CacheControl, input.Expires, input.Metadata}
+	return runWrite(s, request, writeScopes, createUploadOptions, func(ctx context.Context, values options) (result s3response.InitiateMultipartUploadResult, err error) {
+		if err = checkKeyLength(input.Key); err == nil {
 			result.Bucket, result.Key = copyString(input.Bucket), copyString(input.Key)
-			result.UploadId, err = s.Store.BeginUpload(ctx, result.Bucket, result.Key, headers.listHeaders())
+			result.UploadId, err = s.Store.BeginUpload(ctx, result.Bucket, result.Key, values.listStoredHeaders())
 		}
 		return result, err
 	})
 }
 
 func (s *server) UploadPart(request context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
-	return runCall(s, request, writeScopes, func(ctx context.Context) (*s3.UploadPartOutput, error) {
-		body, err := verifyChecksums(input.Body, map[utils.HashType]*string{
-			utils.HashTypeCRC32: input.ChecksumCRC32, utils.HashTypeCRC32C: input.ChecksumCRC32C, utils.HashTypeCRC64NVME: input.ChecksumCRC64NVME,
-			utils.HashTypeSha1: input.ChecksumSHA1, utils.HashTypeSha256: input.ChecksumSHA256, utils.HashTypeSha512: input.ChecksumSHA512, utils.HashTypeMd5: input.ChecksumMD5,
-			utils.HashTypeXXHASH64: input.ChecksumXXHASH64, utils.HashTypeXXHASH3: input.ChecksumXXHASH3, utils.HashTypeXXHASH128: input.ChecksumXXHASH128,
-		})
+	return runWrite(s, request, writeScopes, uploadPartOptions, func(ctx context.Context, values options) (*s3.UploadPartOutput, error) {
+		body, err := s.openBody(ctx, request, values, input.Body)
 		if err != nil {
 			return nil, err
 		}
-		part, err := s.Store.PutPart(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), int(*input.PartNumber), s.guardBody(request, body))
+		part, err := s.Store.PutPart(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), int(*input.PartNumber), body)
 		if err != nil {
 			return nil, err
 		}
@@ -46,14 +43,14 @@ func (s *server) UploadPart(request context.Context, input *s3.UploadPartInput) 
 }
 
 func (s *server) UploadPartCopy(request context.Context, input *s3.UploadPartCopyInput) (s3response.CopyPartResult, error) {
-	return runCall(s, request, writeScopes, func(ctx context.Context) (result s3response.CopyPartResult, _ error) {
+	return runWrite(s, request, writeScopes, copyPartOptions, func(ctx context.Context, _ options) (result s3response.CopyPartResult, _ error) {
 		source, err := s.getCopySource(ctx, request, input.CopySource, backend.PreConditions{
 			IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch, IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 		})
 		if err != nil {
 			return result, err
 		}
-		offset, length, err := backend.ParseCopySourceRange(source.Size, aws.ToString(input.CopySourceRange))
+		offset, length, err := parseCopyRange(source.Size, aws.ToString(input.CopySourceRange))
 		if err != nil {
 			return result, err
 		}
@@ -70,16 +67,25 @@ func (s *server) UploadPartCopy(request context.Context, input *s3.UploadPartCop
 	})
 }
 
+func parseCopyRange(size int64, text string) (offset, length int64, err error) {
+	offset, length, err = backend.ParseCopySourceRange(size, text)
+	if _, _, syntaxErr := backend.ParseCopySourceRange(math.MaxInt64, text); err != nil && syntaxErr == nil {
+		err = s3err.APIError{Code: "InvalidRange", HTTPStatusCode: http.StatusBadRequest, Description: fmt.Sprintf("the range is %.80q, but the source has %d bytes", text, size)}
+	}
+	return offset, length, err
+}
+
 func (s *server) CompleteMultipartUpload(request context.Context, input *s3.CompleteMultipartUploadInput) (_ s3response.CompleteMultipartUploadResult, version string, _ error) {
-	result, err := runCall(s, request, writeScopes, func(ctx context.Context) (result s3response.CompleteMultipartUploadResult, _ error) {
-		if err := refuseWriteOptions(input.IfMatch, input.IfNoneMatch, nil, input.SSECustomerAlgorithm); err != nil {
+	result, err := runWrite(s, request, writeScopes, completeUploadOptions, func(ctx context.Context, values options) (result s3response.CompleteMultipartUploadResult, _ error) {
+		upload := multipartUpload{s.Store, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId)}
+		if err := upload.checkCompletion(ctx, input.MultipartUpload.Parts, values); err != nil {
 			return result, err
 		}
 		var parts []staging.Part
 		for _, part := range input.MultipartUpload.Parts {
-			parts = append(parts, staging.Part{Number: int(aws.ToInt32(part.PartNumber)), ETag: `"` + strings.Trim(aws.ToString(part.ETag), `"`) + `"`})
+			parts = append(parts, staging.Part{Number: int(aws.ToInt32(part.PartNumber)), ETag: getPartETag(part)})
 		}
-		object, err := s.Store.CompleteUpload(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), parts)
+		object, err := s.Store.CompleteUpload(ctx, upload.bucket, upload.key, upload.id, parts)
 		if err == nil {
 			result.Bucket, result.Key, result.ETag = input.Bucket, input.Key, new(object.ETag)
 		}
@@ -89,7 +95,7 @@ func (s *server) CompleteMultipartUpload(request context.Context, input *s3.Comp
 }
 
 func (s *server) AbortMultipartUpload(request context.Context, input *s3.AbortMultipartUploadInput) error {
-	return runVoidCall(s, request, removeScopes, func(ctx context.Context) error {
+	return runVoidWrite(s, request, removeScopes, abortUploadOptions, func(ctx context.Context, _ options) error {
 		return s.Store.AbortUpload(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId))
 	})
 }

@@ -1,11 +1,8 @@
 package s3api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -13,7 +10,6 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/utils"
-	"github.com/versity/versitygw/s3err"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -40,14 +36,10 @@ func (s *server) servePlainRequest(request fiber.Ctx) error {
 	}
 	accessKeyID, _ := api.DeriveS3Keys(credentials.DigestToken(token))
 	utils.ContextKeyAccount.Set(request, auth.Account{Access: accessKeyID})
-	failure, hasFailed := errors.AsType[s3err.S3Error](s.translateError(s.runPlainRequest(request)))
-	if !hasFailed {
-		return nil
+	if err := s.runPlainRequest(request); err != nil { // An encoder may ignore the response.
+		s.Logger.Warn("S3 write of an encoder failed", "path", strings.Clone(request.Path()), "error", s.writeError(request, err))
 	}
-	// An encoder may ignore the response.
-	s.Logger.Warn("S3 write of an encoder failed", "path", strings.Clone(request.Path()), "error", failure.BaseError().Description)
-	request.Type("xml")
-	return request.Status(failure.StatusCode()).Send(failure.XMLBody(utils.EnsureRequestIDs(request)))
+	return nil
 }
 
 func (s *server) runPlainRequest(request fiber.Ctx) error {
@@ -59,35 +51,24 @@ func (s *server) runPlainRequest(request fiber.Ctx) error {
 	case err != nil || key == "" || len(key) > maxKeyBytes || len(request.Request().URI().QueryString()) > 0:
 		return api.NewProblem(http.StatusBadRequest, "the URL is %.200q, expected /BUCKET/KEY with at most %d bytes of key and no query", request.OriginalURL(), maxKeyBytes)
 	case method == http.MethodDelete:
-		failures, err := s.deleteKeys(request.RequestCtx(), bucket, key)
+		failures, err := s.deleteKeys(request.RequestCtx(), nil, bucket, key)
 		request.Status(http.StatusNoContent)
 		return cmp.Or(err, failures[key])
 	case method != http.MethodPut && method != http.MethodPost:
 		return api.NewProblem(http.StatusBadRequest, "%s needs an AWS signature: a token allows only PUT, POST and DELETE", method)
 	}
-	ifMatch, ifNoneMatch, checksum := request.Get("If-Match"), request.Get("If-None-Match"), request.Get("Content-MD5")
-	if err := cmp.Or(refuseWriteOptions(&ifMatch, &ifNoneMatch, nil, nil), refuseOptions("Content-MD5 without an AWS signature", &checksum)); err != nil {
-		return err
-	}
-	return runVoidCall(s, request.RequestCtx(), writeScopes, func(ctx context.Context) error {
-		headers := representation{contentType: new(request.Get("Content-Type")), encoding: new(request.Get("Content-Encoding"))}
+	return runVoidWrite(s, request.RequestCtx(), writeScopes, bodyOptions, func(ctx context.Context, values options) error {
+		body, err := s.openBody(ctx, request.RequestCtx(), values, openRawBody(request.RequestCtx()))
+		if err != nil {
+			return err
+		}
 		waitUnlessNil(own.previous)
 		finishPut := s.Store.BeginPut(bucket, key)
 		own.register()
-		object, err := finishPut(ctx, headers.listHeaders(), s.guardBody(request.RequestCtx(), openPlainBody(request)))
+		object, err := finishPut(ctx, values.listStoredHeaders(), body)
 		if err == nil {
 			request.Set("ETag", object.ETag)
 		}
 		return err
 	})
-}
-
-func openPlainBody(request fiber.Ctx) io.Reader {
-	body := getRawBody(request.RequestCtx())
-	if body == nil {
-		return bytes.NewReader(request.Request().Body())
-	} else if length := request.Request().Header.ContentLength(); length > 0 {
-		return utils.NewContentLengthReader(body, int64(length))
-	}
-	return body
 }

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"maps"
+	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -21,53 +18,24 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/staging"
 )
 
-// representation has the headers that an object keeps.
-type representation struct {
-	contentType, encoding, language, disposition, cacheControl, expires *string
-	metadata                                                            map[string]string
-}
-
-func (r representation) listHeaders() map[string]string {
-	headers := map[string]string{
-		"content-type": copyString(r.contentType), "content-encoding": copyString(r.encoding), "content-language": copyString(r.language),
-		"content-disposition": copyString(r.disposition), "cache-control": copyString(r.cacheControl), "expires": copyString(r.expires),
+func checkKeyLength(key *string) error {
+	if len(*key) > maxKeyBytes {
+		return s3err.APIError{Code: "KeyTooLongError", HTTPStatusCode: http.StatusBadRequest, Description: fmt.Sprintf("the key has %d bytes, expected at most %d", len(*key), maxKeyBytes)}
 	}
-	maps.DeleteFunc(headers, func(_, value string) bool { return value == "" })
-	for name, value := range r.metadata {
-		headers[metadataPrefix+name] = strings.Clone(value)
-	}
-	return headers
-}
-
-func refuseWriteOptions(ifMatch, ifNoneMatch, tagging, encryption *string) error {
-	return cmp.Or(refuseOptions("conditional writes", ifMatch, ifNoneMatch), refuseOptions("tags", tagging), refuseOptions("encryption with a client's key", encryption))
-}
-
-// verifyChecksums adds the checks of the checksums in headers. versitygw has added those of trailers, MD5 and signatures.
-func verifyChecksums(body io.Reader, checksums map[utils.HashType]*string) (_ io.Reader, err error) {
-	for algorithm, expected := range checksums {
-		if aws.ToString(expected) != "" && err == nil {
-			body, err = utils.NewHashReader(body, *expected, algorithm)
-		}
-	}
-	return body, err
+	return nil
 }
 
 func (s *server) PutObject(request context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
-	return runCall(s, request, writeScopes, func(ctx context.Context) (output s3response.PutObjectOutput, _ error) {
-		body, err := verifyChecksums(input.Body, map[utils.HashType]*string{
-			utils.HashTypeCRC32: input.ChecksumCRC32, utils.HashTypeCRC32C: input.ChecksumCRC32C, utils.HashTypeCRC64NVME: input.ChecksumCRC64NVME,
-			utils.HashTypeSha1: input.ChecksumSHA1, utils.HashTypeSha256: input.ChecksumSHA256, utils.HashTypeSha512: input.ChecksumSHA512, utils.HashTypeMd5: input.ChecksumMD5,
-			utils.HashTypeXXHASH64: input.ChecksumXXHASH64, utils.HashTypeXXHASH3: input.ChecksumXXHASH3, utils.HashTypeXXHASH128: input.ChecksumXXHASH128,
-		})
-		if err := cmp.Or(err, refuseWriteOptions(input.IfMatch, input.IfNoneMatch, input.Tagging, input.SSECustomerAlgorithm)); err != nil {
+	return runWrite(s, request, writeScopes, bodyOptions, func(ctx context.Context, values options) (output s3response.PutObjectOutput, _ error) {
+		body, err := s.openBody(ctx, request, values, input.Body)
+		if err := cmp.Or(checkKeyLength(input.Key), s.checkFormExpiry(ctx, request), err); err != nil {
 			return output, err
 		}
-		headers := representation{input.ContentType, input.ContentEncoding, input.ContentLanguage, input.ContentDisposition, input.CacheControl, input.Expires, input.Metadata}
-		object, err := s.Store.PutObject(ctx, copyString(input.Bucket), copyString(input.Key), headers.listHeaders(), s.guardBody(request, body))
+		object, err := s.Store.PutObject(ctx, copyString(input.Bucket), copyString(input.Key), values.listStoredHeaders(), body)
 		if err != nil {
 			return output, err
 		}
+		body.writeChecksums(request)
 		return s3response.PutObjectOutput{ETag: object.ETag}, nil
 	})
 }
@@ -85,16 +53,16 @@ func (s *server) getCopySource(ctx, request context.Context, source *string, con
 }
 
 func (s *server) CopyObject(request context.Context, input s3response.CopyObjectInput) (s3response.CopyObjectOutput, error) {
-	return runCall(s, request, writeScopes, func(ctx context.Context) (output s3response.CopyObjectOutput, _ error) {
+	return runWrite(s, request, writeScopes, copyObjectOptions, func(ctx context.Context, values options) (output s3response.CopyObjectOutput, _ error) {
 		source, err := s.getCopySource(ctx, request, input.CopySource, backend.PreConditions{
 			IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch, IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 		})
-		if err := cmp.Or(refuseWriteOptions(input.IfMatch, input.IfNoneMatch, input.Tagging, input.SSECustomerAlgorithm), err); err != nil {
+		if err := cmp.Or(checkKeyLength(input.Key), err); err != nil {
 			return output, err
 		}
 		headers := source.Headers
 		if input.MetadataDirective == types.MetadataDirectiveReplace {
-			headers = representation{input.ContentType, input.ContentEncoding, input.ContentLanguage, input.ContentDisposition, input.CacheControl, input.Expires, input.Metadata}.listHeaders()
+			headers = values.listStoredHeaders()
 		} else if bucket, _, _, _ := backend.ParseCopySource(*input.CopySource); bucket == *input.Bucket && source.Key == *input.Key {
 			return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 		}
@@ -112,39 +80,35 @@ func (s *server) CopyObject(request context.Context, input s3response.CopyObject
 }
 
 // deleteKeys returns the error of each key that is not deleted.
-func (s *server) deleteKeys(request context.Context, bucket string, keys ...string) (map[string]error, error) {
-	return runCall(s, request, removeScopes, func(ctx context.Context) (map[string]error, error) {
+func (s *server) deleteKeys(request context.Context, applied optionNames, bucket string, keys ...string) (map[string]error, error) {
+	return runWrite(s, request, removeScopes, applied, func(ctx context.Context, _ options) (map[string]error, error) {
 		_, scopeErr := s.checkScopes(request, deleteScopes)
 		return s.Store.DeleteObjects(ctx, bucket, keys, scopeErr == nil)
 	})
 }
 
 func (s *server) DeleteObject(request context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	if err := cmp.Or(refuseVersion(input.VersionId), refuseConditionalDelete(input.IfMatch, input.IfMatchSize != nil || input.IfMatchLastModifiedTime != nil)); err != nil {
+	if err := refuseVersion(input.VersionId); err != nil {
 		return nil, err
 	}
-	failures, err := s.deleteKeys(request, copyString(input.Bucket), copyString(input.Key))
+	failures, err := s.deleteKeys(request, deleteObjectOptions, copyString(input.Bucket), copyString(input.Key))
 	return &s3.DeleteObjectOutput{}, cmp.Or(err, s.translateError(failures[*input.Key]))
-}
-
-func refuseConditionalDelete(eTag *string, hasOtherCondition bool) error {
-	if hasOtherCondition {
-		eTag = new("*")
-	}
-	return refuseOptions("conditional deletes", eTag)
 }
 
 func (s *server) DeleteObjects(request context.Context, input *s3.DeleteObjectsInput) (result s3response.DeleteResult, _ error) {
 	var keys []string
 	for _, listed := range input.Delete.Objects {
-		if err := cmp.Or(refuseVersion(listed.VersionId), refuseConditionalDelete(listed.ETag, listed.Size != nil || listed.LastModifiedTime != nil)); err != nil {
+		if err := refuseVersion(listed.VersionId); err != nil {
 			return result, err
+		} else if listed.ETag != nil || listed.Size != nil || listed.LastModifiedTime != nil {
+			return result, newNotImplemented("conditional deletes")
 		} else if aws.ToString(listed.Key) == "" {
 			return result, s.translateError(api.NewProblem(http.StatusBadRequest, "an object to delete has no key"))
 		}
 		keys = append(keys, copyString(listed.Key))
 	}
-	failures, err := s.deleteKeys(request, copyString(input.Bucket), keys...)
+	getRequest(request).SetUserValue(deletedKeysKey{}, keys)
+	failures, err := s.deleteKeys(request, deleteObjectsOptions, copyString(input.Bucket), keys...)
 	for _, listed := range input.Delete.Objects {
 		if failure, hasFailed := errors.AsType[s3err.APIError](s.translateError(failures[*listed.Key])); hasFailed {
 			result.Error = append(result.Error, types.Error{Key: listed.Key, Code: &failure.Code, Message: &failure.Description})

@@ -155,9 +155,15 @@ func (n *Node) Serve(ctx context.Context) error {
 	return group.Wait()
 }
 
+// StoppableServer has the methods of an http.Server that end it.
+type StoppableServer interface {
+	Shutdown(context.Context) error
+	Close() error
+}
+
 // RunHTTPServer calls serve, and shuts server down when ctx ends. Requests in progress get
 // shutdownTimeout to finish.
-func RunHTTPServer(ctx context.Context, server *http.Server, serve func() error) error {
+func RunHTTPServer(ctx context.Context, server StoppableServer, serve func() error) error {
 	result := make(chan error, 1)
 	go func() { result <- serve() }()
 	select {

@@ -1,0 +1,86 @@
+package s3api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/descriptors"
+	"github.com/sovira/vodstore/internal/gateway/secrets"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+// startEndpoint has no store, which GetBucketVersioning does not need.
+func startEndpoint(t *testing.T, clockOffset time.Duration) (url string, keys aws.Credentials) {
+	created, err := credentials.Create(filepath.Join(t.TempDir(), "credentials"), 1, []credentials.Member{{Name: "m0", Address: "127.0.0.1:7100"}})
+	require.NoError(t, err)
+	tokens, err := created.ReadSecrets(credentials.TokensFile)
+	require.NoError(t, err)
+	keys.AccessKeyID, keys.SecretAccessKey = api.DeriveS3Keys(credentials.DigestToken(tokens[0]))
+	config := Config{
+		Secrets: &secrets.Store{Credentials: created}, Logger: slog.New(slog.DiscardHandler), Connections: descriptors.NewFixedPool(10),
+		ReadClock: func(context.Context) (time.Time, error) { return time.Now().Round(0).Add(clockOffset), nil },
+	}
+	require.NoError(t, config.Secrets.Initialize())
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	result := make(chan error)
+	go func() { result <- Serve(t.Context(), socket, config) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	return fmt.Sprintf("http://%s/media?versioning", socket.Addr()), keys
+}
+
+func TestSignaturesAreValidByTheClusterTime(t *testing.T) {
+	const payloadHash = "UNSIGNED-PAYLOAD"
+	for _, offset := range []time.Duration{0, -20 * time.Minute, 2 * time.Minute, 20 * time.Minute} {
+		url, keys := startEndpoint(t, offset)
+		wrongKeys := aws.Credentials{AccessKeyID: keys.AccessKeyID, SecretAccessKey: "wrong"}
+		for _, test := range []struct {
+			isPresigned bool
+			keys        aws.Credentials
+			age         time.Duration
+			expected    int
+		}{
+			{false, keys, 0, http.StatusOK}, {false, keys, 16 * time.Minute, http.StatusForbidden}, {false, keys, -17 * time.Minute, http.StatusForbidden}, {false, wrongKeys, 0, http.StatusForbidden},
+			{true, keys, 0, http.StatusOK}, {true, keys, 70 * time.Second, http.StatusForbidden}, {true, keys, -17 * time.Minute, http.StatusForbidden}, {true, wrongKeys, 0, http.StatusForbidden},
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+			require.NoError(t, err)
+			if signedAt := time.Now().Add(offset - test.age); test.isPresigned {
+				request.URL.RawQuery += "&X-Amz-Expires=60"
+				signed, _, err := v4.NewSigner().PresignHTTP(t.Context(), test.keys, request, payloadHash, "s3", region, signedAt)
+				require.NoError(t, err)
+				_, request.URL.RawQuery, _ = strings.Cut(signed, "?")
+			} else {
+				request.Header.Set(payloadHashOption, payloadHash)
+				require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), test.keys, request, payloadHash, "s3", region, signedAt))
+			}
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, test.expected, response.StatusCode, "offset=%s isPresigned=%t age=%s: %s", offset, test.isPresigned, test.age, body)
+		}
+	}
+}
+
+func TestConnectionStatesHaveTheNumbersOfNetHTTP(t *testing.T) {
+	for state := fasthttp.StateNew; state <= fasthttp.StateClosed; state++ {
+		assert.Equal(t, http.ConnState(state).String(), state.String())
+	}
+}

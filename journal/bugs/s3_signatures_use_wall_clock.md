@@ -1,0 +1,15 @@
+# S3 signatures were checked by the wall clock
+
+**Found by** the black-box check of last round's fixes.
+
+**Symptom.** A gateway whose clock was 20 minutes off refused every signed request. One that was 2 minutes behind accepted an expired URL.
+
+**Cause.** versitygw reads the wall clock, and has no option for another.
+
+**Fix.** While the wall clock is over 1 s from the cluster's time, the endpoint checks the dates itself, verifies the signature with versitygw's functions, and marks the request as authenticated (`s3api/cluster_time.go`). A form's expiry is checked by both clocks.
+
+**Test.** `TestSignaturesAreValidByTheClusterTime`.
+
+**Cost.** A gateway whose clock is ahead still refuses a form early, because versitygw checks that inside its handler. The `Date` of its responses is also the wall clock's.
+
+**What failed.** A middleware added through versitygw's option runs before the one that resets the account.
