@@ -39,6 +39,9 @@ type DeletedVideo struct {
 	DeletedBy string    `json:"deleted_by,omitempty"`
 	Address   string    `json:"address,omitempty"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// DeletedAgainAt is the time of the last delete that has found the video in the trash, and AlsoDeletedBy the first other token of one.
+	DeletedAgainAt time.Time `json:"deleted_again_at,omitzero"`
+	AlsoDeletedBy  string    `json:"also_deleted_by,omitempty"`
 }
 
 // TrashList is one page of the trash. The deletes of one ID are adjacent.

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/sovira/vodstore/client"
@@ -19,7 +22,7 @@ func processVideos[T any](ctx context.Context, connection *client.Client, select
 		return 0, 0, errors.New("--prefix cannot be combined with video IDs")
 	}
 	var mutex sync.Mutex
-	err = command.ForEachVideo(ctx, connection, selection.IDs, client.ListOptions{Prefix: selection.Prefix}, selection.Parallel, func(ctx context.Context, id string) error {
+	visit := func(ctx context.Context, id string) error {
 		result, err := process(ctx, id)
 		if ctx.Err() != nil || command.IsBatchError(err) || client.HasStatus(err, http.StatusConflict) || (len(selection.IDs) == 0 && client.HasStatus(err, http.StatusNotFound)) {
 			return err
@@ -32,6 +35,39 @@ func processVideos[T any](ctx context.Context, connection *client.Client, select
 			return nil
 		}
 		return report(result)
-	})
+	}
+	if selection.includesTrash && len(selection.IDs) == 0 {
+		err = forEachStoredVideo(ctx, connection, selection, visit)
+	} else {
+		err = command.ForEachVideo(ctx, connection, selection.IDs, client.ListOptions{Prefix: selection.Prefix}, selection.Parallel, visit)
+	}
 	return videoCount, failureCount, errors.Join(err, ctx.Err())
+}
+
+// forEachStoredVideo also visits the videos in the trash. It lists that before and after the others, so that no delete or undelete makes it miss one.
+func forEachStoredVideo(ctx context.Context, connection *client.Client, selection *packageSelection, visit func(context.Context, string) error) error {
+	var deletedIDs []string
+	listTrash := func() error {
+		for deleted, err := range connection.ListTrash(ctx, client.TrashOptions{}) {
+			if err != nil {
+				return fmt.Errorf("the videos in the trash were omitted, because it cannot be listed: %w", err)
+			} else if strings.HasPrefix(deleted.ID, selection.Prefix) {
+				deletedIDs = append(deletedIDs, deleted.ID)
+			}
+		}
+		return nil
+	}
+	firstErr := listTrash()
+	if err := command.ForEachVideo(ctx, connection, nil, client.ListOptions{Prefix: selection.Prefix}, selection.Parallel, visit); err != nil {
+		return err
+	} else if err := cmp.Or(firstErr, listTrash()); err != nil || len(deletedIDs) == 0 {
+		return err
+	}
+	slices.Sort(deletedIDs)
+	return command.ForEachVideo(ctx, connection, slices.Compact(deletedIDs), client.ListOptions{}, selection.Parallel, func(ctx context.Context, id string) error {
+		if err := visit(ctx, id); !client.HasStatus(err, http.StatusNotFound) { // It may have expired.
+			return err
+		}
+		return nil
+	})
 }

@@ -39,6 +39,8 @@ type packageSelection struct {
 	Prefix             string   `help:"Select the videos whose IDs start with this."`
 	Parallel           uint8    `default:"16" help:"Number of concurrent videos."`
 	command.Connection `embed:""`
+	// includesTrash extends a selection without IDs to the deleted videos.
+	includesTrash bool
 }
 
 // printFiles prints the files that handle returns for each selected video, and continues after a

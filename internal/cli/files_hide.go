@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -20,23 +21,16 @@ type filesHideCommand struct {
 // Run hides what it can, and then fails for the patterns that match nothing: in a named video, or in all selected ones.
 func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) error {
 	var matchedPatterns sync.Map
+	c.Change.Selection.includesTrash = true
 	err := c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
-		listForms := func(pattern string) []string { return upload.AddLiteralPatterns([]string{pattern}) }
-		if c.Change.From != nil {
-			listForms = func(pattern string) []string { return []string{pattern} }
-		}
-		var forms, unmatched []string
-		for _, pattern := range patterns {
-			forms = append(forms, listForms(pattern)...)
-		}
-		hidden, isUnmatched, err := hideMatchingPatterns(ctx, connection, id, forms)
+		hide := &fileHide{connection: connection, id: id, isUnmatched: map[string]bool{}}
+		unmatched, err := hide.hidePatterns(ctx, patterns, c.Change.From == nil)
 		if err != nil {
 			return nil, err
 		}
+		hidden := hide.hidden
 		for _, pattern := range patterns {
-			if !slices.ContainsFunc(listForms(pattern), func(form string) bool { return !isUnmatched[form] }) {
-				unmatched = append(unmatched, pattern)
-			} else if c.Change.From == nil {
+			if c.Change.From == nil && !slices.Contains(unmatched, pattern) {
 				matchedPatterns.Store(pattern, true)
 			}
 		}
@@ -45,7 +39,9 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		}
 		files := &api.PublicFiles{VideoID: id}
 		if len(hidden) > 0 && c.Change.Selection.JSON {
-			if files, err = connection.GetPublicFiles(ctx, id); err != nil {
+			if listed, err := connection.GetPublicFiles(ctx, id); err == nil {
+				files = listed
+			} else if !client.HasStatus(err, http.StatusNotFound) { // It may be in the trash.
 				return nil, err
 			}
 		}
@@ -60,37 +56,72 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 	return err
 }
 
-// hideMatchingPatterns repeats each request without the patterns for which the gateway has refused it.
-func hideMatchingPatterns(ctx context.Context, connection *client.Client, id string, patterns []string) (hidden []api.UnreferencedFile, isUnmatched map[string]bool, _ error) {
-	isUnmatched = map[string]bool{}
-	var isUnlisted, isStoredVersionsOnly bool
+// fileHide has the results of the requests for one video.
+type fileHide struct {
+	connection                       *client.Client
+	id                               string
+	hidden                           []api.UnreferencedFile
+	isUnmatched                      map[string]bool
+	isUnlisted, isStoredVersionsOnly bool
+}
+
+// hidePatterns returns those that match nothing. If mayBeLiteral, a pattern such as still[1].jpg has a character class only unless it certainly names a file.
+func (h *fileHide) hidePatterns(ctx context.Context, patterns []string, mayBeLiteral bool) (unmatched []string, _ error) {
+	literals := slices.Clone(patterns)
+	for index, pattern := range patterns {
+		if forms := upload.AddLiteralPatterns([]string{pattern}); mayBeLiteral {
+			literals[index] = forms[len(forms)-1]
+		}
+	}
+	if err := h.sendPatterns(ctx, literals); err != nil {
+		return nil, err
+	}
+	var remaining []string
+	for index, pattern := range patterns {
+		if literals[index] != pattern && (h.isUnmatched[literals[index]] || h.isUnlisted) {
+			remaining = append(remaining, pattern)
+		}
+	}
+	if err := h.sendPatterns(ctx, remaining); err != nil {
+		return nil, err
+	}
+	if h.isUnlisted {
+		fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt; repeat the command later to check its patterns\n", h.id)
+	}
+	if h.isStoredVersionsOnly {
+		fmt.Fprintf(os.Stderr, "%s: the files are hidden in the stored versions; a registered node runs v0.7.0, so repeat the command after the upgrade to hide them in later uploads too\n", h.id)
+	}
+	for index, pattern := range patterns {
+		if h.isUnmatched[pattern] && h.isUnmatched[literals[index]] {
+			unmatched = append(unmatched, pattern)
+		}
+	}
+	return unmatched, nil
+}
+
+// sendPatterns repeats each request without the patterns for which the gateway has refused it.
+func (h *fileHide) sendPatterns(ctx context.Context, patterns []string) error {
 	for batch := range slices.Chunk(patterns, patternBatchSize) {
 		for len(batch) > 0 {
-			result, err := connection.HideFilesWithResult(ctx, id, batch)
+			result, err := h.connection.HideFilesWithResult(ctx, h.id, batch)
 			if err == nil {
 				if len(result.Referenced) > 0 {
-					fmt.Fprintf(os.Stderr, "warning: %s: streams can still fetch %q, because a playlist references them\n", id, result.Referenced[:min(len(result.Referenced), maxReportedPatternCount)])
+					fmt.Fprintf(os.Stderr, "warning: %s: streams can still fetch %q, because a playlist references them\n", h.id, result.Referenced[:min(len(result.Referenced), maxReportedPatternCount)])
 				}
-				hidden, isUnlisted, isStoredVersionsOnly = append(hidden, result.Hidden...), isUnlisted || result.Unlisted, isStoredVersionsOnly || result.StoredVersionsOnly
+				h.hidden, h.isUnlisted, h.isStoredVersionsOnly = append(h.hidden, result.Hidden...), h.isUnlisted || result.Unlisted, h.isStoredVersionsOnly || result.StoredVersionsOnly
 				break
 			}
 			if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
 				for _, pattern := range problem.Unmatched {
-					isUnmatched[pattern] = true
+					h.isUnmatched[pattern] = true
 				}
 			}
-			remaining := slices.DeleteFunc(slices.Clone(batch), func(pattern string) bool { return isUnmatched[pattern] })
+			remaining := slices.DeleteFunc(slices.Clone(batch), func(pattern string) bool { return h.isUnmatched[pattern] })
 			if len(remaining) == len(batch) {
-				return nil, nil, err
+				return err
 			}
 			batch = remaining
 		}
 	}
-	if isUnlisted {
-		fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt; repeat the command later to check its patterns\n", id)
-	}
-	if isStoredVersionsOnly {
-		fmt.Fprintf(os.Stderr, "%s: the files are hidden in the stored versions; a registered node runs v0.7.0, so repeat the command after the upgrade to hide them in later uploads too\n", id)
-	}
-	return hidden, isUnmatched, nil
+	return nil
 }

@@ -23,6 +23,13 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+func listPublicFiles(paths []string) (files []api.UnreferencedFile) {
+	for _, filePath := range paths {
+		files = append(files, api.UnreferencedFile{Path: filePath, Public: true})
+	}
+	return files
+}
+
 func TestPatternSelectsBracketedName(t *testing.T) {
 	paths := []string{"caf\u00e9 [x].jpg", "cuts [2027]/a.jpg", `old\b.jpg`, "still1.jpg", "still2.jpg", "still[1].jpg"}
 	listing, directory := api.PublicFiles{Revision: api.InitialRevision}, t.TempDir()
@@ -43,7 +50,13 @@ func TestPatternSelectsBracketedName(t *testing.T) {
 		} else if request.Method != http.MethodGet {
 			var input api.PublicPatterns
 			assert.NoError(t, json.Unmarshal(body, &input))
-			requestedPatterns <- input.Patterns
+			if unmatched := listUnmatchedPatterns(input.Patterns, listPublicFiles(paths)); request.Method == http.MethodPost && len(unmatched) > 0 {
+				writer.Header().Set("Content-Type", "application/problem+json")
+				writer.WriteHeader(http.StatusUnprocessableEntity)
+				result = api.Problem{Status: http.StatusUnprocessableEntity, Detail: "nothing was hidden", Unmatched: unmatched}
+			} else {
+				requestedPatterns <- input.Patterns
+			}
 		}
 		assert.NoError(t, json.NewEncoder(writer).Encode(result))
 	}))
@@ -71,7 +84,7 @@ func TestPatternSelectsBracketedName(t *testing.T) {
 		"cuts [2027]/*.jpg": {paths[1:2], paths[1:2]},
 		`old\b.jpg`:         {paths[2:3], paths[2:3]},
 		"still[12].jpg":     {paths[3:5], paths[3:5]},
-		"still[1].jpg":      {paths[5:], []string{"still1.jpg", "still[1].jpg"}},
+		"still[1].jpg":      {paths[5:], paths[5:]},
 		`still\[1].jpg`:     {paths[5:], paths[5:]},
 	} {
 		patterns := []string{pattern}

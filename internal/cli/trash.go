@@ -82,6 +82,9 @@ func (c *listTrashCommand) Run(ctx context.Context, connection *client.Client) e
 	return c.PrintResult(map[string]any{"videos": videos}, func(output command.Table) {
 		output.AddRow("ID", "VERSION", "SIZE", "DELETED", "TOKEN", "ADDRESS", "KEPT UNTIL")
 		for _, deleted := range videos {
+			if deleted.AlsoDeletedBy != "" {
+				deleted.DeletedBy = cmp.Or(deleted.DeletedBy, "-") + "," + deleted.AlsoDeletedBy
+			}
 			output.AddRow(deleted.ID, deleted.Version, command.FormatBytes(deleted.Size), command.FormatTime(deleted.DeletedAt),
 				cmp.Or(deleted.DeletedBy, "-"), cmp.Or(deleted.Address, "-"), command.FormatTime(deleted.ExpiresAt))
 		}

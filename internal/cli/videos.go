@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -198,7 +197,13 @@ func deleteVideo(ctx context.Context, connection *client.Client, id string) erro
 	}
 	switch {
 	case command.WasDeleted(lookupErr):
-		return cmp.Or(connection.DeleteVideo(ctx, id), lookupErr)
+		if err := connection.DeleteVideo(ctx, id); err != nil {
+			return err
+		}
+		for _, err := range connection.ListTrash(ctx, client.TrashOptions{ID: id}) { // The trash has recorded the delete.
+			return err
+		}
+		return lookupErr
 	case client.HasStatus(lookupErr, http.StatusNotFound), errors.Is(lookupErr, client.ErrUnreachable):
 		return lookupErr
 	}

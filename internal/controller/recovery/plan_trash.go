@@ -87,6 +87,9 @@ func (p *videoPlanner) planTrash(recovery *catalog.VideoRecovery, state *catalog
 		case !merged.isTrashed || isRestored:
 		case !record.Deletion.IsZero():
 			merged.deletion, merged.trashExpiresAt = record.Deletion, record.ExpiresAt
+			if state.Takedown != nil && state.Takedown.Deletion.Actor != (video.Actor{}) {
+				merged.deletion = merged.deletion.AddDeletes(state.Takedown.Deletion)
+			}
 		case state.Takedown != nil && merged == last:
 			merged.deletion, merged.trashExpiresAt = state.Takedown.Deletion, state.Takedown.ExpiresAt
 		default:
@@ -100,7 +103,11 @@ func (v *mergedVersion) setDeletion(record *video.Record) {
 	if v.trashExpiresAt.After(record.ExpiresAt) {
 		record.ExpiresAt = v.trashExpiresAt
 	}
-	if record.Deletion.IsZero() != v.deletion.IsZero() {
+	isRepeated := !record.Deletion.IsZero() && v.deletion.GetLastTime().After(record.Deletion.GetLastTime()) && !v.deletion.RepeatedAt.IsZero()
+	if isRepeated {
+		v.deletion.ChangeOrder = max(v.deletion.ChangeOrder+1, schema.EncodeTime(v.deletion.RepeatedAt))
+	}
+	if isRepeated || record.Deletion.IsZero() != v.deletion.IsZero() {
 		record.Deletion, record.Generation = v.deletion, max(record.Generation, v.order)+1
 		if v.record != nil {
 			record.Generation = max(record.Generation, v.record.Generation+1)

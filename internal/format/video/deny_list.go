@@ -290,8 +290,9 @@ func (m *DenyMatcher) FindEntries(filePath string) iter.Seq[int] {
 						return
 					}
 				}
-				for _, wildcard := range m.wildcards {
-					if wildcard.matches(name) && !yieldEntry(wildcard.index) {
+				slashCount := strings.Count(name, "/")
+				for index := range m.wildcards {
+					if wildcard := &m.wildcards[index]; (wildcard.slashCount == slashCount || wildcard.slashCount < 0) && wildcard.matches(name) && !yieldEntry(wildcard.index) {
 						return
 					}
 				}

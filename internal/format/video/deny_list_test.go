@@ -2,6 +2,7 @@ package video
 
 import (
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"path"
 	"testing"
@@ -63,6 +64,9 @@ func TestWildcardAgreesWithPathMatch(t *testing.T) {
 		if pattern, name := joinRandom(tokens), joinRandom([]string{"a", "]", "*", `\`, "/"}); hasWildcard(pattern) {
 			expected, _ := path.Match(pattern, name)
 			require.Equal(t, expected, new(newWildcard(pattern)).matches(name), "pattern %q, name %q", pattern, name)
+			if expected && fs.ValidPath(pattern) && fs.ValidPath(name) {
+				require.True(t, NewPatternMatcher([]string{pattern}).Hides(name), "pattern %q, name %q", pattern, name)
+			}
 		}
 	}
 }

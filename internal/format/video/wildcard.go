@@ -2,6 +2,7 @@ package video
 
 import (
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -25,16 +26,33 @@ func hasWildcard(pattern string) bool {
 	return strings.ContainsAny(pattern, "*?[") && strings.ContainsAny(escapePattern.ReplaceAllString(pattern, ""), "*?[")
 }
 
-// wildcard is a valid pattern with its literal prefix and suffix, which reject most names faster than path.Match.
-type wildcard struct{ pattern, prefix, suffix string }
+// wildcard is a valid pattern with its literal parts, which reject most names faster than path.Match.
+type wildcard struct {
+	pattern, prefix, suffix string
+	// infixes are the literal parts between those.
+	infixes []string
+	// slashCount is that of each matching name, or -1 if a character class may match a slash.
+	slashCount int
+}
 
 func newWildcard(pattern string) wildcard {
-	return wildcard{pattern, pattern[:strings.IndexAny(pattern, `*?[\`)], pattern[strings.LastIndexAny(pattern, `*?]\`)+1:]}
+	parts := strings.Split(strings.ReplaceAll(escapeOrClassPattern.ReplaceAllString(pattern, "*"), "?", "*"), "*")
+	parsed := wildcard{pattern: pattern, prefix: parts[0], suffix: parts[len(parts)-1], slashCount: strings.Count(pattern, "/")}
+	parsed.infixes = slices.DeleteFunc(parts[1:len(parts)-1], func(part string) bool { return part == "" })
+	if strings.Contains(pattern, "[") {
+		parsed.slashCount = -1
+	}
+	return parsed
 }
 
 func (w *wildcard) matches(name string) bool {
 	if !strings.HasPrefix(name, w.prefix) || !strings.HasSuffix(name, w.suffix) {
 		return false
+	}
+	for _, infix := range w.infixes {
+		if !strings.Contains(name, infix) {
+			return false
+		}
 	}
 	isMatch, _ := path.Match(w.pattern, name)
 	return isMatch

@@ -30,6 +30,7 @@ func (s *Server) listTrash(writer http.ResponseWriter, request *http.Request) er
 		list.Videos[index] = api.DeletedVideo{
 			ID: record.ID, Version: version.Version, Size: version.Size, SHA256: version.SHA256, DurationSeconds: version.DurationSeconds,
 			DeletedAt: deletion.DeletedAt.UTC(), DeletedBy: deletion.Actor.TokenName, Address: deletion.Actor.Address, ExpiresAt: version.ExpiresAt,
+			DeletedAgainAt: deletion.RepeatedAt.UTC(), AlsoDeletedBy: deletion.OtherActor.TokenName,
 		}
 	}
 	if len(records) == limit {

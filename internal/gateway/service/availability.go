@@ -9,7 +9,7 @@ import (
 
 // EditAvailability applies edit, which may be called several times, to the availability of all versions of a video.
 func (s *Service) EditAvailability(ctx context.Context, id string, precondition video.Precondition, edit func(*video.Availability)) (result *api.Availability, err error) {
-	_, err = s.Catalog.EditAvailability(ctx, id, precondition, func(availability *video.Availability) error {
+	err = s.Catalog.EditStoredAvailability(ctx, id, precondition, func(availability *video.Availability) error {
 		edit(availability)
 		result = s.DescribeAvailability(*availability)
 		SetStoredBody(ctx, result)

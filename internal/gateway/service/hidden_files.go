@@ -31,7 +31,7 @@ func (s *Service) HideFiles(ctx context.Context, id string, precondition video.P
 	if err != nil {
 		return result, err
 	}
-	err = s.Catalog.EditFiles(ctx, id, precondition, func(ctx context.Context, edit *catalog.FileEdit) (err error) {
+	err = s.Catalog.HideFiles(ctx, id, precondition, func(ctx context.Context, edit *catalog.FileEdit) (err error) {
 		result, err = (&fileEditor{lister, edit}).hideCheckedPatterns(ctx, patterns)
 		stored := result
 		if encoded, _ := json.Marshal(result); len(encoded) > maxStoredHiddenBytes {

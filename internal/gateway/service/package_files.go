@@ -49,7 +49,7 @@ func (s *Service) readMarkedFiles(ctx context.Context, placement *video.Placemen
 	if err != nil {
 		return nil, err
 	}
-	return files, files.applyPatterns(stored.Patterns, stored.GetDenyList())
+	return files, files.applyPatterns(ctx, stored.Patterns, stored.GetDenyList())
 }
 
 // repeatAfterMove calls read again while it finds too few fragments and the catalog has a later placement.
@@ -95,14 +95,14 @@ func (s *Service) readFilesFromPlacement(ctx context.Context, placement *video.P
 }
 
 // applyPatterns sets Public and Denied of each file.
-func (f *packageFiles) applyPatterns(patterns []string, denyList *video.DenyList) error {
+func (f *packageFiles) applyPatterns(ctx context.Context, patterns []string, denyList *video.DenyList) error {
 	public, err := video.ParseStoredPublicFiles(patterns)
 	if err != nil {
 		return err
 	}
 	denied := denyList.NewMatcher()
 	markFiles := func(files []api.UnreferencedFile, isSelected func(string) bool) {
-		for index := range files {
+		for index := 0; index < len(files) && ctx.Err() == nil; index++ {
 			file := &files[index]
 			file.Denied = denied.Hides(file.Path)
 			file.Public = !file.Denied && isSelected(file.Path)
@@ -110,7 +110,7 @@ func (f *packageFiles) applyPatterns(patterns []string, denyList *video.DenyList
 	}
 	markFiles(f.unreferenced, public.Contains)
 	markFiles(f.referenced, public.HasLiteral)
-	return nil
+	return ctx.Err()
 }
 
 // listPatterns returns patterns, which applyPatterns has applied, in a form that a client can send back to keep the public files.
@@ -218,7 +218,7 @@ func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatt
 	if err != nil {
 		return nil, err
 	}
-	return files, files.applyPatterns(version.Patterns, denyList)
+	return files, files.applyPatterns(ctx, version.Patterns, denyList)
 }
 
 // readVersionFiles is listFiles, but does not set Public of the files.

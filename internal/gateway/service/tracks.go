@@ -94,11 +94,17 @@ func (s *Service) DescribeTracks(ctx context.Context, id string) (*api.TrackList
 	return list, nil
 }
 
-// LoadEditedVersion sets edit.current, and checks that the edit applies to it. An edit that has seen
-// the video does not create it again after a delete.
+// LoadEditedVersion sets edit.current, and checks that the edit applies to it. No edit creates a deleted ID again.
 func (s *Service) LoadEditedVersion(ctx context.Context, edit *TrackEdit) (err error) {
 	mayCreate := edit.HasContent && edit.current == nil
 	if edit.current, err = s.openCurrentVersion(ctx, edit.ID); errors.Is(err, kv.ErrNotFound) && mayCreate {
+		if isDeleted, lookupErr := s.Catalog.WasDeleted(ctx, edit.ID); lookupErr != nil {
+			return lookupErr
+		} else if isDeleted {
+			problem := api.NewProblem(http.StatusNotFound, "video %q was deleted: undelete it, or upload it again, before you add a track", edit.ID)
+			problem.Deleted = true
+			return problem
+		}
 		return edit.Precondition.Check(nil)
 	} else if err != nil {
 		return err
@@ -146,7 +152,7 @@ func (s *Service) ApplyTrackEdit(ctx context.Context, edit *TrackEdit) (*api.Vid
 
 // storeTrackEdit commits only over the version that it has read, so no concurrent write is lost.
 func (s *Service) storeTrackEdit(ctx context.Context, edit *TrackEdit) (*api.Video, error) {
-	upload := ingest.Request{ID: edit.ID, Precondition: video.Precondition{IfNoneMatch: "*"}}
+	upload := ingest.Request{ID: edit.ID, Precondition: video.Precondition{IfNoneMatch: "*", IfNotDeleted: true}}
 	var size int64
 	if edit.current != nil {
 		upload.Precondition, upload.KeepsPublicPatterns = video.Precondition{IfMatch: edit.current.EntityTag[0]}, true

@@ -1,10 +1,13 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/media"
@@ -62,6 +65,9 @@ func (s *Service) ingestAsset(ctx context.Context, upload ingest.Request, source
 			return nil, ToProblem(err)
 		}
 	}
+	if err := s.recordEarlierHides(ctx, upload.ID, upload.PublicPatterns); err != nil {
+		return nil, ToProblem(err)
+	}
 	result, err := s.Uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		asset, err := open(source)
 		if err == nil {
@@ -78,6 +84,10 @@ func (s *Service) ingestAsset(ctx context.Context, upload ingest.Request, source
 	description := s.DescribeVideo(&video.Placement{Record: result.Record})
 	description.Replaced = DescribeVersion(result.Replaced)
 	playback.AddManifestFields(description, result.Manifest)
+	if inherited := result.Record.Availability; result.Replaced == nil && !inherited.IsZero() && !inherited.Equal(video.Availability{Period: *cmp.Or(upload.Period, &video.Period{})}) {
+		description.Warnings = append(slices.Clip(description.Warnings), fmt.Sprintf(
+			"the video has inherited the withdrawal or the period of the deleted one with its ID, and is %s: publish it, or set its availability, to change that", description.Availability.State))
+	}
 	if result.Manifest.Package != nil {
 		s.updateFileWarnings(ctx, description)
 	}

@@ -99,6 +99,11 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	if err != nil {
 		return nil, err
 	}
+	if state.Current == nil && state.TrashOrder > 0 && !d.isDuringRebuild && d.precondition.Check(nil) == nil && d.action.Order == 0 {
+		if state, err = d.prepareTrash(ctx, d.id, videostate.NewRepeatedDelete(getActor(ctx), d.Now())); err != nil {
+			return nil, err
+		}
+	}
 	if d.action.TrashRetention > 0 && state.TrashOrder == 0 { // An erasure would include the trash.
 		if isSupported, err := d.isUpgradeComplete(ctx); err != nil {
 			return nil, err

@@ -51,6 +51,11 @@ func (v *VersionPatterns) IsEdited() bool {
 	return v.stored.getRevision() != 0 || v.Record.Origin != (video.Version{}) // A conversion copied patterns that may have been edited.
 }
 
+// MayRecordHides is IsEdited without the copies of other versions, of which most were never edited.
+func (v *VersionPatterns) MayRecordHides() bool {
+	return v.stored.getRevision() != 0 && v.Record.Origin == (video.Version{})
+}
+
 // GetRevision returns a number that changes with the stored patterns and the deny list. It is 0 only if neither was ever edited.
 func (v *VersionPatterns) GetRevision() int64 {
 	revision := v.stored.getRevision() + v.stored.denyList.Sequence
@@ -72,6 +77,9 @@ type FileEdit struct {
 	CanExtendDenyList bool
 
 	rewritesDenyList bool
+	// mayLackVersions means that the commit has only denyListConditions, so that an upload may precede it.
+	mayLackVersions    bool
+	denyListConditions []clientv3.Cmp
 }
 
 // GetCurrentPatterns returns the current version of id and its patterns, at one revision.
@@ -102,10 +110,31 @@ func (c *Catalog) EditPublicPatterns(ctx context.Context, id string, preconditio
 
 // EditFiles calls edit, and stores its changes in one transaction or returns ErrEditTooLarge. After a conflict it calls edit again.
 func (c *Catalog) EditFiles(ctx context.Context, id string, precondition video.Precondition, edit func(context.Context, *FileEdit) error) error {
+	return c.runFileEdit(ctx, id, edit, func(ctx context.Context, _ bool) (*FileEdit, []clientv3.Cmp, error) {
+		return c.readFileEdit(ctx, id, precondition)
+	})
+}
+
+// HideFiles is EditFiles for an edit that only extends the deny list. Without a precondition, it also applies to a video
+// in the trash, and no upload can make it fail.
+func (c *Catalog) HideFiles(ctx context.Context, id string, precondition video.Precondition, edit func(context.Context, *FileEdit) error) error {
+	if precondition != (video.Precondition{}) {
+		return c.EditFiles(ctx, id, precondition, edit)
+	}
+	return c.runFileEdit(ctx, id, edit, func(ctx context.Context, followsConflict bool) (*FileEdit, []clientv3.Cmp, error) {
+		files, conditions, err := c.ReadFiles(ctx, id)
+		if err == nil && followsConflict && files.CanExtendDenyList {
+			conditions, files.mayLackVersions = files.denyListConditions, true
+		}
+		return files, conditions, err
+	})
+}
+
+func (c *Catalog) runFileEdit(ctx context.Context, id string, edit func(context.Context, *FileEdit) error, read func(ctx context.Context, followsConflict bool) (*FileEdit, []clientv3.Cmp, error)) error {
 	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
 		getHistory(ctx).requiresHideRange = true
 		for passCount, startedAt := 1, time.Now(); ; passCount++ {
-			files, conditions, err := c.readFileEdit(ctx, id, precondition)
+			files, conditions, err := read(ctx, passCount > 1)
 			if err == nil {
 				err = edit(ctx, files)
 			}
@@ -119,26 +148,44 @@ func (c *Catalog) EditFiles(ctx context.Context, id string, precondition video.P
 	})
 }
 
-// readFileEdit also returns the conditions that the current version, all patterns and the deny list are unchanged.
-func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition video.Precondition) (files *FileEdit, conditions []clientv3.Cmp, err error) {
+// readFileEdit is ReadFiles for a video with a current version.
+func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition video.Precondition) (*FileEdit, []clientv3.Cmp, error) {
+	files, conditions, err := c.ReadFiles(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	} else if !files.Versions[0].Record.ExpiresAt.IsZero() {
+		return nil, nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
+	}
+	return files, conditions, precondition.Check(files.Versions[0].Record)
+}
+
+// ReadFiles also returns the conditions that the current version, all patterns and the deny list are unchanged.
+// The last entry of the trash takes the place of an absent current version.
+func (c *Catalog) ReadFiles(ctx context.Context, id string) (files *FileEdit, conditions []clientv3.Cmp, err error) {
 	shard, files := c.getShard(id), &FileEdit{}
 	results, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(formatDenyListKey(id)))
 	if err != nil {
 		return nil, nil, err
-	} else if _, err := schema.DecodeOptionalValue(results[0], &files.DenyList); err != nil {
+	}
+	listRevision, err := schema.DecodeOptionalValue(results[0], &files.DenyList)
+	if err != nil {
 		return nil, nil, err
 	}
 	state, err := shard.readAllVersions(ctx, id)
 	if err != nil {
 		return nil, nil, err
-	} else if state.Current == nil {
+	}
+	first := state.Current
+	if entries := state.ListTrashEntries(c.Now()); first == nil && len(entries) > 0 {
+		first = entries[0]
+	}
+	if first == nil {
 		return nil, nil, fmt.Errorf("video %q: %w", id, kv.ErrNotFound)
-	} else if err := precondition.Check(state.Current); err != nil {
-		return nil, nil, err
 	} else if files.CanExtendDenyList, err = c.isUpgradeComplete(ctx); err != nil {
 		return nil, nil, err
 	}
-	err = readForEach(ctx, shard, slices.Insert(state.Retained, 0, state.Current), func(record *video.Record) []string { return listPatternKeys(record.Reference()) },
+	records := slices.Insert(state.selectRetained(func(record *video.Record) bool { return record != first }), 0, first)
+	err = readForEach(ctx, shard, records, func(record *video.Record) []string { return listPatternKeys(record.Reference()) },
 		func(record *video.Record, results [][]*mvccpb.KeyValue) error {
 			stored, err := decodePatterns(results)
 			stored.denyList = files.DenyList
@@ -148,7 +195,8 @@ func (c *Catalog) readFileEdit(ctx context.Context, id string, precondition vide
 	if files.DenyList.Sequence == 0 {
 		files.DenyList.IsIncomplete = slices.ContainsFunc(files.Versions, func(version VersionPatterns) bool { return version.IsEdited() })
 	}
-	return files, []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+id, state.currentRevision), kv.HasNoWriteAfter(schema.PublicPrefix+id+"/", revision)}, err
+	files.denyListConditions = []clientv3.Cmp{kv.HasRevision(formatDenyListKey(id), listRevision), kv.HasRevision(schema.DeletionPrefix+id, state.deletionRevision)}
+	return files, append(state.areUnchanged(), kv.HasNoWriteAfter(schema.PublicPrefix+id+"/", revision)), err
 }
 
 // changesDenyList creates a list with the first edit, even an empty one, so that later hides are known to be on it.
@@ -180,7 +228,7 @@ func (c *Catalog) prepareFileEdit(ctx context.Context, id string, files *FileEdi
 	}
 	// The list's marker follows theirs: a publish has copied the entries that it removes into the patterns of the retained versions.
 	if files.changesDenyList(len(operations) > 0) {
-		list := c.replaceDenyList(id, &files.DenyList, getHistory(ctx).incarnation, current, c.needsNotices() && hasPatterns && len(operations) == 0)
+		list := c.replaceDenyList(id, &files.DenyList, getHistory(ctx).incarnation, current, c.needsNotices() && (hasPatterns || files.mayLackVersions) && len(operations) == 0)
 		next.operations, next.markers.Markers = list.operations, append(next.markers.Markers, list.markers.Markers...)
 	}
 	if byteCount += countOperationBytes(next.operations); len(next.markers.Markers) > 0 { // v0.7.0 may have committed the record without its marker.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -102,8 +103,12 @@ func (c *Catalog) prepareDenyListStep(ctx context.Context, state *storedState, r
 		}
 		list.Held, operation = video.HeldAvailability{Availability: held, ExpiresAt: c.Now().Add(retainFor)}, videostate.OperationAvailability
 	}
-	if list.Sequence == 0 { // The patterns of the versions may record hides.
-		list.IsIncomplete = restrictions.DenyList.IsIncomplete || len(state.records) > 0
+	if list.Sequence == 0 {
+		files, _, err := c.ReadFiles(ctx, state.ID)
+		if err != nil && !errors.Is(err, kv.ErrNotFound) {
+			return nil, err
+		}
+		list.IsIncomplete = restrictions.DenyList.IsIncomplete || err == nil && files.DenyList.IsIncomplete
 	}
 	next := c.replaceDenyList(state.ID, &list, getHistory(ctx).incarnation, state.Current, c.needsNotices())
 	next.conditions = append(state.areUnchanged(), kv.HasRevision(key, revision))
@@ -113,6 +118,23 @@ func (c *Catalog) prepareDenyListStep(ctx context.Context, state *storedState, r
 	next.changes = []videostate.Change{videostate.NewChange(state.ID, operation, state.Current, getActor(ctx), c.Now())}
 	next.changes[0].AddNotices(next.markers.Markers)
 	return next, nil
+}
+
+// prepareTrash returns a state whose trash one step can restrict. It applies restrictions to the entries beyond that step.
+func (c *Catalog) prepareTrash(ctx context.Context, id string, restrictions videostate.Restrictions) (state *storedState, err error) {
+	_, err = c.applySteps(ctx, id, func(ctx context.Context) (*change, error) {
+		if state, err = c.getShard(id).readAllVersions(ctx, id); err != nil {
+			return nil, err
+		} else if state.Current != nil { // A delete needs its extra copies.
+			state, err = c.getShard(id).readCurrentState(ctx, id)
+			return nil, err
+		}
+		entries, older := state.ListTrashEntries(c.Now()), *state
+		older.Retained = entries[min(len(entries), videostate.MaxRecordsPerStep):]
+		next, err := older.prepareCommand(c.newCommand(ctx, videostate.Restrict{Restrictions: restrictions}, video.Precondition{}))
+		return next.change, err
+	})
+	return state, err
 }
 
 // readInheritedState is readState with all that State.GetAvailability needs.

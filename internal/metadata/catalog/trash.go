@@ -18,7 +18,7 @@ import (
 // MaxTrashRetention keeps a deleted video well within the DeletionRetention of its markers.
 const MaxTrashRetention = 60 * 24 * time.Hour
 
-// TrashQuery selects deleted videos. A zero field selects all.
+// TrashQuery selects the deleted videos of which it selects every delete. A zero field selects all.
 type TrashQuery struct {
 	// After is the FormatTrashCursor of the previous page's last record.
 	After         string
@@ -28,8 +28,8 @@ type TrashQuery struct {
 
 func (q *TrashQuery) accepts(record *video.Record, now time.Time) bool {
 	deletion := record.Deletion
-	return !deletion.IsZero() && !record.ExpiresAt.Before(now) && (q.TokenName == "" || deletion.Actor.TokenName == q.TokenName) &&
-		!deletion.DeletedAt.Before(q.Since) && (q.Until.IsZero() || deletion.DeletedAt.Before(q.Until))
+	hasToken := q.TokenName == "" || deletion.Actor.TokenName == q.TokenName && deletion.OtherActor == video.Actor{}
+	return !deletion.IsZero() && !record.ExpiresAt.Before(now) && hasToken && !deletion.DeletedAt.Before(q.Since) && (q.Until.IsZero() || deletion.GetLastTime().Before(q.Until))
 }
 
 // FormatTrashCursor returns the position of a record in the order of ListTrash.

@@ -59,7 +59,9 @@ func (h *history) applyAction(action videostate.Action) (videostate.Events, erro
 	require.NoError(h, err)
 	require.NotEmpty(h, events.Markers)
 	require.Equal(h, "script", events.Changes[0].Actor.TokenName)
-	if _, isRemoval := action.(videostate.Remove); !isRemoval {
+	if repeated, isDelete := action.(videostate.Delete); isDelete && h.live == nil && !repeated.MayLackVersions {
+		require.Equal(h, before.Deletions, next.Deletions, "it changes only the entries of the trash")
+	} else if _, isRemoval := action.(videostate.Remove); !isRemoval {
 		order := events.Markers[len(events.Markers)-1].CommitOrder
 		require.GreaterOrEqual(h, order, h.highestOrder)
 		require.True(h, next.Current == nil || order > h.highestOrder && order == next.Current.GetCommitOrder())
@@ -107,14 +109,18 @@ func (h *history) deleteVideo() {
 	action := videostate.Delete{TrashRetention: retention * time.Duration(min(1, h.random.IntN(6))), MayLackVersions: h.random.IntN(2) == 0}
 	events, err := h.applyAction(action)
 	require.NoError(h, err)
-	require.Equal(h, h.live != nil || action.MayLackVersions, len(events.Changes) > 0)
+	isRecorded := h.live != nil || action.MayLackVersions
+	hasTrash := slices.ContainsFunc(h.deleted, func(deleted *modelVideo) bool {
+		return deleted.isTrashed && !deleted.isErased && !deleted.current.isRemoved
+	})
+	require.True(h, isRecorded == (len(events.Changes) > 0) || hasTrash && !isRecorded) // A repetition with an earlier time adds nothing.
 	if h.live != nil {
 		require.Equal(h, videostate.EventVideoDeleted, events.Markers[len(events.Markers)-1].Notice.Event)
 		require.Equal(h, action.TrashRetention == 0, len(events.Removals) > 0, "only a delete without the trash destroys files")
 		h.live.isTrashed, h.live.current.isRemoved, h.deleted = true, action.TrashRetention == 0, append(h.deleted, h.live)
 	}
 	for _, uploaded := range h.versions {
-		uploaded.video.isErased = uploaded.video.isErased || action.TrashRetention == 0 && len(events.Changes) > 0
+		uploaded.video.isErased = uploaded.video.isErased || action.TrashRetention == 0 && isRecorded
 	}
 	h.live = nil
 }

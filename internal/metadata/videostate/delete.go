@@ -10,20 +10,33 @@ import (
 )
 
 func (a Delete) apply(t *transition) error {
-	if err := t.Precondition.Check(t.Current); err != nil || t.Current == nil && !a.MayLackVersions {
+	if err := t.Precondition.Check(t.Current); err != nil {
 		return err
+	} else if a.Order == 0 { // No undelete of another client's deletes may undo this one.
+		Restrict{Restrictions: NewRepeatedDelete(t.Actor, t.Now)}.restrictTrash(t)
+	}
+	if t.Current == nil && !a.MayLackVersions {
+		return nil
 	}
 	order := max(t.GetLastOrder(), cmp.Or(a.Order, schema.EncodeTime(t.Now)))
 	if t.Current != nil {
 		t.Homes = t.Current.Homes[:]
 	}
-	if t.logChange(OperationDelete, t.Current); a.TrashRetention > 0 {
+	if len(t.Changes) == 0 {
+		t.logChange(OperationDelete, t.Current)
+	}
+	if a.TrashRetention > 0 {
 		a.moveToTrash(t, order)
 	} else {
 		a.eraseVideo(t, order)
 	}
 	t.Replaced, t.Current = t.Current, nil
 	return nil
+}
+
+// NewRepeatedDelete returns what a delete adds to the entries of the trash.
+func NewRepeatedDelete(actor video.Actor, now time.Time) Restrictions {
+	return Restrictions{Deletion: video.Deletion{DeletedAt: now.UTC(), Actor: actor}}
 }
 
 func (a Delete) eraseVideo(t *transition, order uint64) {

@@ -9,8 +9,8 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// maxRecordsPerStep keeps a transaction within etcd's 128 operations.
-const maxRecordsPerStep = 32
+// MaxRecordsPerStep keeps a transaction within etcd's 128 operations.
+const MaxRecordsPerStep = 32
 
 // Restrict makes one step toward a state that has the deletes and the availability of Restrictions, and changes nothing
 // in such a state. It ends no restriction, and destroys no version. It needs all retained records.
@@ -55,7 +55,7 @@ func (a Restrict) restrictTrash(t *transition) {
 		restricted.Generation++
 		restricted.Deletion.ChangeOrder = max(entry.Deletion.ChangeOrder+1, schema.EncodeTime(t.Now))
 		t.replaceRetained(restricted.Version, &restricted)
-		if t.Markers = append(t.Markers, NewRecordMarker(&restricted)); len(t.Markers) == maxRecordsPerStep {
+		if t.Markers = append(t.Markers, NewRecordMarker(&restricted)); len(t.Markers) == MaxRecordsPerStep {
 			return
 		} else if len(t.Changes) > 0 {
 			continue
@@ -95,7 +95,7 @@ func (a Restrict) deleteEarlierVersions(t *transition) {
 		current.FirstCreatedAt = slices.MinFunc(append(later, t.Current), func(x, y *video.Record) int { return x.CreatedAt.Compare(y.CreatedAt) }).CreatedAt
 		// Those with the highest orders stay out of the trash even without the change.
 		slices.SortFunc(later, compareCommitOrders)
-		for _, record := range later[:min(len(later), maxRecordsPerStep)] {
+		for _, record := range later[:min(len(later), MaxRecordsPerStep)] {
 			renamed := *record
 			renamed.FirstCreatedAt, renamed.Generation = current.FirstCreatedAt, max(record.GetCommitOrder(), order)+1
 			t.replaceRetained(renamed.Version, &renamed)
