@@ -10,9 +10,8 @@ import (
 	"github.com/sovira/vodstore/api"
 )
 
-// callBucket sends no idempotency key, because these calls can be repeated.
 func (c *Client) callBucket(ctx context.Context, bucket string, call request, input, output any) error {
-	call.path, call.hasNoEffect, call.slowResponse = "/v1/buckets/"+url.PathEscape(bucket)+call.path, true, true
+	call.path, call.slowResponse = "/v1/buckets/"+url.PathEscape(bucket)+call.path, true
 	return c.callJSON(ctx, call, input, output)
 }
 

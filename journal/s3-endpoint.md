@@ -23,7 +23,7 @@ The objects are read back into a tar archive and uploaded as a package, because 
 
 - Written after the video's commit, it would be lost in a crash between the two.
 - Keyed by the archive's SHA-256, it could apply before its own commit, and a compaction would then drop the list of a commit in progress. Found on paper.
-- **It is logged before the commit, keyed by the version,** and applies while that is current. Each commit is conditional on the version that it has read, so an earlier list can never apply later.
+- **It is logged before the commit, keyed by the version,** and applies while that is current ([and in the trash](s3-keys-and-videos.md)). Each commit is conditional on the version that it has read, so an earlier list can never apply later.
 
 `--entry`, a commit once the playlists resolve, was not built: it publishes before unreferenced files have arrived.
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
@@ -94,7 +95,8 @@ func (h *harness) testPrefix(t *testing.T) {
 	requireObjects(t, writer, prefix, objects)
 	require.NoError(t, reader.RemoveObject(t.Context(), bucket, prefix+"master.m3u8", minio.RemoveObjectOptions{}))
 	h.requireNoVideo(t, "pilot")
-	requireObjects(t, writer, prefix, nil)
+	delete(objects, prefix+"master.m3u8")
+	requireObjects(t, writer, prefix, objects)
 
 	for _, path := range []string{"/v1/videos", "/v1/videos?prefix=.", "/v1/search?text=media", "/v1/changes", "/v1/trash", "/v1/retained-versions"} {
 		status, body := sendRequest(t, http.MethodGet, h.Gateways[0]+path, h.Token, nil)
@@ -243,7 +245,8 @@ func (h *harness) testDeleteDuringCommit(t *testing.T) {
 		startedAt := time.Now()
 		go func() {
 			defer close(isDone)
-			_ = putObject(t, h.endpoints[0], prefix+"_COMMIT", nil) // It fails if the delete comes first.
+			err := putObject(t, h.endpoints[0], prefix+"_COMMIT", nil) // It is refused if the delete comes first.
+			assert.Less(t, minio.ToErrorResponse(err).StatusCode, http.StatusInternalServerError, err)
 		}()
 		if round == 0 {
 			<-isDone

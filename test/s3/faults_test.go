@@ -18,6 +18,33 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
+// rebuildCatalog restarts the cluster with empty metadata members, and without lostNodeCount storage nodes.
+func (h *harness) rebuildCatalog(t *testing.T, lostNodeCount int) {
+	for _, process := range h.Processes {
+		h.Kill(process.Name)
+	}
+	runCatalogCommand := func(arguments ...string) {
+		output, err := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), slices.Concat([]string{"catalog"}, arguments, []string{"--credentials", h.CredentialsDirectory})...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	for _, name := range h.ListNames(cluster.RoleMetadata) {
+		require.NoError(t, os.RemoveAll(h.GetProcess(name).DataDirectory))
+		runCatalogCommand("init", "--restore", "--name", name, "--data-dir", h.GetProcess(name).DataDirectory)
+		require.NoError(t, h.Restart(name))
+	}
+	runCatalogCommand("rebuild")
+	for _, name := range slices.Concat(h.ListNames(cluster.RoleStorage)[lostNodeCount:], h.ListNames(cluster.RoleController), h.ListNames(cluster.RoleGateway)) {
+		require.NoError(t, h.Restart(name))
+	}
+	for _, endpoint := range h.endpoints {
+		require.Eventually(t, func() bool {
+			exists, err := endpoint.BucketExists(t.Context(), bucket)
+			assert.True(t, exists || err != nil, "an incomplete catalog must not report the bucket as absent")
+			return exists
+		}, waitTimeout, pollInterval)
+	}
+}
+
 func TestStagedObjectsSurviveTheLossOfTheCatalogAndFourNodes(t *testing.T) {
 	h := startHarness(t, 16)
 	objects := buildPackage("vod/pilot/", 5)
@@ -35,28 +62,8 @@ func TestStagedObjectsSurviveTheLossOfTheCatalogAndFourNodes(t *testing.T) {
 		delete(objects, key)
 	}
 
-	for _, process := range h.Processes {
-		h.Kill(process.Name)
-	}
-	runCatalogCommand := func(arguments ...string) {
-		output, err := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), slices.Concat([]string{"catalog"}, arguments, []string{"--credentials", h.CredentialsDirectory})...).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
-	for _, name := range h.ListNames(cluster.RoleMetadata) {
-		require.NoError(t, os.RemoveAll(h.GetProcess(name).DataDirectory))
-		runCatalogCommand("init", "--restore", "--name", name, "--data-dir", h.GetProcess(name).DataDirectory)
-		require.NoError(t, h.Restart(name))
-	}
-	runCatalogCommand("rebuild")
-	for _, name := range slices.Concat(h.ListNames(cluster.RoleStorage)[4:], h.ListNames(cluster.RoleController), h.ListNames(cluster.RoleGateway)) {
-		require.NoError(t, h.Restart(name))
-	}
+	h.rebuildCatalog(t, 4)
 	for _, endpoint := range h.endpoints {
-		require.Eventually(t, func() bool {
-			exists, err := endpoint.BucketExists(t.Context(), bucket)
-			assert.True(t, exists || err != nil, "an incomplete catalog must not report the bucket as absent")
-			return exists
-		}, waitTimeout, pollInterval)
 		requireObjects(t, endpoint, "", objects)
 	}
 	h.commitPrefix(t, "vod/staged/")

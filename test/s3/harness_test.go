@@ -17,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	miniocredentials "github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -81,6 +82,26 @@ func buildPackage(prefix string, segmentCount int) map[string][]byte {
 func putObject(t *testing.T, endpoint *minio.Client, key string, content []byte) error {
 	_, err := endpoint.PutObject(t.Context(), bucket, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{UserMetadata: map[string]string{"Key": key}})
 	return err
+}
+
+func (h *harness) putObjects(t *testing.T, objects map[string][]byte) {
+	var group errgroup.Group
+	for key, content := range objects {
+		group.Go(func() error { return putObject(t, h.endpoints[0], key, content) })
+	}
+	require.NoError(t, group.Wait())
+}
+
+func (h *harness) removeObject(t *testing.T, key string) {
+	t.Helper()
+	require.NoError(t, h.endpoints[0].RemoveObject(t.Context(), bucket, key, minio.RemoveObjectOptions{}))
+}
+
+// requireSuccess calls the API without a body.
+func (h *harness) requireSuccess(t *testing.T, method, path string) {
+	t.Helper()
+	status, body := sendRequest(t, method, h.Gateways[0]+path, h.Token, nil)
+	require.Less(t, status, http.StatusMultipleChoices, body)
 }
 
 func readObject(t *testing.T, endpoint *minio.Client, key string, options minio.GetObjectOptions) ([]byte, error) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -33,8 +34,15 @@ func TestPutFollowsAChangeOfItsBucketOnAnotherGateway(t *testing.T) {
 		if isCreatedAgain {
 			_, err = other.PutBucket(t.Context(), name, api.BucketSettings{Rules: []string{"new/{id}/"}})
 			require.NoError(t, err)
-			require.Contains(t, []int{http.StatusBadRequest, http.StatusServiceUnavailable}, put(name, "old/a/1"))
+			require.Equal(t, http.StatusBadRequest, put(name, "old/a/1"))
 			require.Equal(t, http.StatusOK, put(name, "new/a/1"))
+			require.NoError(t, h.endpoints[1].RemoveObject(t.Context(), name, "new/a/1", minio.RemoveObjectOptions{}))
+			require.NoError(t, h.endpoints[1].RemoveBucket(t.Context(), name))
+			_, err = other.PutBucket(t.Context(), name, api.BucketSettings{})
+			require.NoError(t, err)
+			require.Equal(t, http.StatusOK, put(name, "new/a/1"))
+			_, err = h.endpoints[1].StatObject(t.Context(), name, "new/a/1", minio.StatObjectOptions{})
+			require.NoError(t, err)
 		} else {
 			require.Equal(t, http.StatusNotFound, put(name, "old/a/1"))
 		}

@@ -93,12 +93,15 @@ func TestPausedGateway(t *testing.T) {
 			result := putInBackground(t, prefix+"_COMMIT", nil)
 			require.Eventually(t, func() bool { return hasVideo(t, id) }, waitTimeout, time.Millisecond)
 			runDuringPause(t, func() {
+				var remaining map[string][]byte
 				if round%2 == 0 {
 					require.NoError(t, first.DeleteVideo(t.Context(), id))
 				} else {
-					require.NoError(t, h.endpoints[0].RemoveObject(t.Context(), bucket, prefix+"master.m3u8", minio.RemoveObjectOptions{}))
+					h.removeObject(t, prefix+"master.m3u8")
+					remaining = buildPackage(prefix, 1)
+					delete(remaining, prefix+"master.m3u8")
 				}
-				requireObjects(t, h.endpoints[0], prefix, nil)
+				requireObjects(t, h.endpoints[0], prefix, remaining)
 			})
 			require.NoError(t, <-result)
 			requireCode(t, "NoSuchKey", putObject(t, h.endpoints[1], prefix+"_COMMIT", nil))

@@ -89,4 +89,13 @@ type HeldAvailability struct {
 type Actor struct {
 	TokenName string `cbor:"1,keyasint,omitempty"`
 	Address   string `cbor:"2,keyasint,omitempty"`
+	// ObjectDelete is set for the delete of a video through one of its S3 keys.
+	ObjectDelete ObjectDelete `cbor:"3,keyasint,omitzero"`
+}
+
+// ObjectDelete keeps the other S3 keys of a version readable while it is in the trash.
+type ObjectDelete struct {
+	Key string `cbor:"1,keyasint"`
+	// PreviousOrder is that of the ID's previous delete, or 0.
+	PreviousOrder uint64 `cbor:"2,keyasint,omitempty"`
 }

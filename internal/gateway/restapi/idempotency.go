@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
 	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/gateway/tus"
@@ -110,7 +111,7 @@ func (s *Server) writeEarlierResult(writer http.ResponseWriter, request *http.Re
 		return httpio.WriteJSON(writer, status, earlier.Body)
 	case earlier.Purge != nil:
 		return writePurge(writer, id, earlier.Purge)
-	case earlier.Current != nil:
+	case earlier.Current != nil && !video.IsStagingID(id):
 		record, err := s.Videos.DescribeEarlierVideo(request.Context(), id, earlier)
 		if err != nil {
 			return err

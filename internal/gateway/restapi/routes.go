@@ -96,8 +96,8 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"PUT /v1/videos/{id}/public-files":                 s.writeVideoOnce(http.StatusNoContent, s.limitBodyMemory(maxPatternsBodyBytes, withPrecondition(s.putPublicFiles))),
 
 		"GET /v1/buckets":                    s.listBuckets,
-		"PUT /v1/buckets/{bucket}":           s.putBucket,
-		"DELETE /v1/buckets/{bucket}":        s.deleteBucket,
+		"PUT /v1/buckets/{bucket}":           s.writeBucketOnce(http.StatusOK, s.putBucket),
+		"DELETE /v1/buckets/{bucket}":        s.writeBucketOnce(http.StatusNoContent, s.deleteBucket),
 		"GET /v1/buckets/{bucket}/staged":    s.listStaged,
 		"DELETE /v1/buckets/{bucket}/staged": s.discardStaged,
 		"POST /v1/buckets/{bucket}/commit":   s.commitPrefix,

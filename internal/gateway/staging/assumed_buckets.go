@@ -1,35 +1,36 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/manifest"
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// A PUT assumes the bucket that the gateway has just read, and its pack confirms that with one read for all (journal/s3-write-speed.md).
+// A PUT assumes the bucket that the gateway has just read, and each pack confirms its bucket with one read for all (journal/s3-write-speed.md).
 
 const maxAssumptionAge = time.Second
 
-var errRulesChanged = api.NewProblem(http.StatusServiceUnavailable, "the bucket has just been created again with other rules: repeat the request")
+var (
+	errRulesChanged       = api.NewProblem(http.StatusServiceUnavailable, "the bucket has just been created again with other rules: repeat the request")
+	errBucketBeingDeleted = api.NewProblem(http.StatusServiceUnavailable, "the bucket was being deleted: repeat the request")
+)
 
 type recentBucket struct {
 	*api.Bucket
 	readAt time.Time
 }
 
-// refreshBucket is GetBucket that updates the result of assumeBucket.
-func (s *Store) refreshBucket(ctx context.Context, name string) (*api.Bucket, error) {
+// refreshBucket is readBucket that updates the result of assumeBucket.
+func (s *Store) refreshBucket(ctx context.Context, name string) (*storedBucket, error) {
 	readAt := time.Now()
-	bucket, err := s.GetBucket(ctx, name)
+	bucket, err := s.readBucket(ctx, name)
 	if err != nil {
 		s.recentBuckets.Delete(name)
 	} else {
-		s.recentBuckets.Store(bucket.Name, recentBucket{bucket, readAt})
+		s.recentBuckets.Store(bucket.Name, recentBucket{bucket.Bucket, readAt})
 	}
 	return bucket, err
 }
@@ -46,26 +47,33 @@ func (s *Store) assumeBucket(name, key string) *api.Bucket {
 	return recent.Bucket
 }
 
-// startBucketCheck returns the ingest.Request.BeforeCommit that fails if a write of batch has assumed a wrong bucket, or nil.
-func (s *Store) startBucketCheck(ctx context.Context, batch []*queuedWrite) func(context.Context, video.Version, *manifest.Manifest) error {
-	index := slices.IndexFunc(batch, func(write *queuedWrite) bool { return write.assumedBucket != nil })
-	if index < 0 {
-		return nil
-	}
-	var err error
-	isDone := make(chan struct{})
-	go func() {
-		defer close(isDone)
-		var bucket *api.Bucket
-		bucket, err = s.refreshBucket(ctx, batch[index].assumedBucket.Name)
-		if err == nil && slices.ContainsFunc(batch, func(write *queuedWrite) bool {
-			return write.assumedBucket != nil && !slices.Equal(write.assumedBucket.Rules, bucket.Rules)
-		}) {
-			err = errRulesChanged
-		}
-	}()
-	return func(context.Context, video.Version, *manifest.Manifest) error {
-		<-isDone
+// confirmBucket precedes the commit of a pack whose intent is registered. A deletion of the bucket that begins later aborts
+// that intent or finds the pack, and one that has begun must be cancelled first.
+func (s *Store) confirmBucket(ctx context.Context, d directory, operations []operation) error {
+	bucket, err := s.refreshBucket(ctx, d.bucket)
+	if err != nil {
 		return err
 	}
+	for _, operation := range operations {
+		key := d.root
+		if operation.Object != nil && operation.Object.Key != "" {
+			key = operation.Object.Key
+		}
+		if actual, err := findWritableDirectory(bucket.Bucket, key); err != nil && key != "" || actual != d {
+			return errRulesChanged
+		}
+	}
+	if bucket.isBeingDeleted {
+		return errBucketBeingDeleted
+	}
+	return nil
+}
+
+// cancelBucketDeletion returns errBucketBeingDeleted, so that the pack is stored again.
+func (s *Store) cancelBucketDeletion(ctx context.Context, name string) error {
+	bucket, err := s.readBucket(ctx, name)
+	if err == nil && bucket.isBeingDeleted {
+		err = s.replaceBucket(ctx, bucket, formatBucketWrite(bucket.Bucket, false))
+	}
+	return cmp.Or[error](err, errBucketBeingDeleted)
 }

@@ -3,9 +3,9 @@ package staging
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -15,7 +15,6 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
@@ -65,42 +64,55 @@ func (s *Store) runCommit(ctx context.Context, d directory, commit func() error)
 	return nil
 }
 
-// Commit makes the objects under a prefix the current version of its video, or changes nothing. It is idempotent.
-func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitRequest) (record *api.Video, err error) {
+// Commit makes the objects under a prefix the current version of its video, or changes nothing. It stores no version
+// that would equal the current one, and then reports isUnchanged. Only a new version stores the receipt of the catalog.Attempt in ctx.
+func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitRequest) (record *api.Video, isUnchanged bool, err error) {
 	d, err := s.getRootDirectory(ctx, bucket, request.Prefix)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	} else if d.root == "" || d.isSingleFile() {
-		return nil, api.NewProblem(http.StatusBadRequest, "prefix is %.200q, expected that of one video, such as vod/pilot/ for the rule vod/{id}/", request.Prefix)
+		return nil, false, api.NewProblem(http.StatusBadRequest, "prefix is %.200q, expected that of one video, such as vod/pilot/ for the rule vod/{id}/", request.Prefix)
 	} else if err := video.CheckNewPatterns(request.Public, nil); err != nil {
-		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
-	} else if err := s.arrivals.waitForPrefix(ctx, bucket, d.root); err != nil {
-		return nil, err
+		return nil, false, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	err = s.runCommit(ctx, d, func() (err error) {
-		record, err = s.commitPrefix(ctx, d, request)
+	baseline, err := readView(ctx, s, d, (*view).newCommitBaseline)
+	if err != nil {
+		return nil, false, err
+	} else if err := s.arrivals.waitForPrefix(ctx, bucket, d.root); err != nil {
+		return nil, false, err
+	}
+	err = s.runCommit(ctx, d, func() error {
+		plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planPrefixCommit(d, request, baseline) })
+		if err != nil {
+			return err
+		} else if plan.refusal != nil {
+			return plan.refusal
+		} else if isUnchanged, err = s.isCurrentVersion(ctx, plan); err != nil {
+			return err
+		} else if isUnchanged {
+			record = s.Videos.DescribeVideo(plan.unchanged)
+			return nil
+		}
+		record, err = s.commitPrefix(ctx, d, plan)
 		return err
 	})
-	return record, err
+	return record, isUnchanged, err
 }
 
-func (s *Store) commitPrefix(ctx context.Context, d directory, request api.CommitRequest) (record *api.Video, err error) {
-	upload := ingest.Request{ID: d.videoID, EntryPath: request.Entry, PublicPatterns: request.Public, KeepsPublicPatterns: len(request.Public) == 0}
-	var unchanged *video.Placement
-	next, err := readView(ctx, s, d, func(v *view) *snapshot {
-		if upload.Precondition, unchanged = v.getPrecondition(), nil; v.isCommitted() && len(v.listChanges()) == 0 {
-			unchanged = v.video
-		}
-		return &snapshot{Position: v.Position, Objects: v.listObjects()}
-	})
-	if err != nil {
-		return nil, err
-	} else if unchanged != nil && request.Entry == "" && len(request.Public) == 0 {
-		return s.Videos.DescribeVideo(unchanged), nil
-	} else if len(next.Objects) == 0 {
-		return nil, api.NewProblem(http.StatusNotFound, "bucket %q has no object under %q", d.bucket, d.root)
+// isCurrentVersion reports whether the current version has the objects and the options of plan.
+func (s *Store) isCurrentVersion(ctx context.Context, plan *commitPlan) (bool, error) {
+	if plan.unchanged == nil || plan.upload.KeepsPublicPatterns {
+		return plan.unchanged != nil, nil
 	}
-	archive, err := layOutArchive(d.root, next.Objects)
+	patterns, err := s.Videos.Catalog.GetPublicPatterns(ctx, plan.unchanged.Reference())
+	return slices.Equal(patterns, plan.upload.PublicPatterns), err
+}
+
+func (s *Store) commitPrefix(ctx context.Context, d directory, plan *commitPlan) (record *api.Video, err error) {
+	if err := s.checkOwner(ctx, d, plan.foreignVideo); err != nil {
+		return nil, err
+	}
+	archive, err := layOutArchive(d.root, plan.next.Objects)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +124,7 @@ func (s *Store) commitPrefix(ctx context.Context, d directory, request api.Commi
 		}
 		return s.gatherExtents(ctx, d, file, archive.extents)
 	}, func(source io.ReaderAt) (err error) {
-		record, err = s.ingestSnapshot(ctx, d, upload, next, archive.offsets, source, archive.size)
+		record, err = s.ingestSnapshot(ctx, d, plan, archive.offsets, source, archive.size)
 		return err
 	})
 	return record, err
@@ -120,61 +132,85 @@ func (s *Store) commitPrefix(ctx context.Context, d directory, request api.Commi
 
 // commitFile makes source the current version of the video.
 func (s *Store) commitFile(ctx context.Context, d directory, object *Object, source io.ReaderAt) error {
-	precondition, err := readView(ctx, s, d, (*view).getPrecondition)
-	if err == nil {
-		next := &snapshot{Objects: []*Object{object}, EntryKeys: []string{object.Key}}
-		_, err = s.ingestSnapshot(ctx, d, ingest.Request{ID: d.videoID, Precondition: precondition}, next, []int64{0}, source, object.Size)
+	plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planFileCommit(d, object) })
+	if err != nil {
+		return err
+	} else if err := s.checkOwner(ctx, d, plan.foreignVideo); err != nil {
+		return err
 	}
+	_, err = s.ingestSnapshot(ctx, d, plan, []int64{0}, source, object.Size)
 	return err
 }
 
-// ingestSnapshot uploads source, in which the objects of next are at offsets. The commit of the video also switches the directory to next.
-func (s *Store) ingestSnapshot(ctx context.Context, d directory, upload ingest.Request, next *snapshot, offsets []int64, source io.ReaderAt, size int64) (*api.Video, error) {
-	upload.BeforeCommit = func(ctx context.Context, version video.Version, stored *manifest.Manifest) (err error) {
-		prepared := &snapshot{Version: version, Position: next.Position, EntryKeys: next.EntryKeys, PreparedAt: s.getTime()}
-		for index, object := range next.Objects {
-			moved := *object
-			moved.Position, moved.Extents = 0, []extent{{Version: version, IsOfVideo: true, Offset: offsets[index], Length: object.Size}}[:min(object.Size, 1)]
-			prepared.Objects = append(prepared.Objects, &moved)
-		}
-		if !d.isSingleFile() {
-			if prepared.EntryKeys, err = findEntryKeys(d.root, prepared, stored, source); err != nil {
-				return err
-			}
-		}
-		if err := s.appendToLog(d, nil, operation{Kind: prepareCommit, Snapshot: prepared}); err != nil || d.isSingleFile() {
-			return err
-		}
-		// A later deletion finds the snapshot, and aborts this upload.
-		isWithdrawn, err := readView(ctx, s, d, func(v *view) bool { return v.isWithdrawn(prepared) })
-		if err == nil && isWithdrawn {
-			return fmt.Errorf("%w: the objects were deleted during their commit", video.ErrPreconditionFailed)
-		}
-		return err
+// ingestSnapshot uploads source, in which the objects of plan are at offsets. The commit of the video also switches the directory to them.
+func (s *Store) ingestSnapshot(ctx context.Context, d directory, plan *commitPlan, offsets []int64, source io.ReaderAt, size int64) (*api.Video, error) {
+	var prepared *snapshot
+	var prepareErr error
+	checkWithdrawal := func(ctx context.Context) error {
+		refusal, err := readView(ctx, s, d, func(v *view) error { return plan.checkWithdrawal(v, prepared) })
+		return cmp.Or(err, refusal)
 	}
-	return s.Videos.Ingest(ctx, upload, source, size)
+	upload := plan.upload
+	upload.BeforeCommit = func(ctx context.Context, version video.Version, stored *manifest.Manifest) error {
+		if prepared, prepareErr = s.logSnapshot(d, plan, version, offsets, stored, source); prepareErr == nil {
+			prepareErr = checkWithdrawal(ctx) // A later deletion finds the snapshot, and aborts this upload.
+		}
+		return prepareErr
+	}
+	record, err := s.Videos.Ingest(ctx, upload, source, size)
+	if err == nil || prepared == nil || prepareErr != nil {
+		return record, cmp.Or(prepareErr, err)
+	}
+	// The commit may have failed because a deletion has aborted it.
+	if service.ToProblem(err).Status == http.StatusServiceUnavailable && s.Videos.Catalog.AbortUpload(ctx, video.Reference{ID: d.videoID, Version: prepared.Version}) == nil {
+		err = cmp.Or(checkWithdrawal(ctx), err)
+	}
+	return nil, err
 }
 
-// findEntryKeys returns the served MPD and multivariant playlist, or else the only media playlist.
-func findEntryKeys(root string, prepared *snapshot, stored *manifest.Manifest, source io.ReaderAt) (entryKeys []string, err error) {
-	var playlistKeys []string
+// logSnapshot returns the snapshot of plan with the extents of version.
+func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version, offsets []int64, stored *manifest.Manifest, source io.ReaderAt) (_ *snapshot, err error) {
+	prepared := *plan.next
+	prepared.Version, prepared.PreparedAt, prepared.Objects = version, s.getTime(), nil
+	for index, object := range plan.next.Objects {
+		moved := *object
+		moved.Position, moved.Extents = 0, []extent{{Version: version, IsOfVideo: true, Offset: offsets[index], Length: object.Size}}[:min(object.Size, 1)]
+		prepared.Objects = append(prepared.Objects, &moved)
+	}
+	if !d.isSingleFile() {
+		if prepared.EntryKeys, err = findEntryKeys(d.root, &prepared, stored, source); err != nil {
+			return nil, err
+		} else if err := plan.checkEntryKeys(d, prepared.EntryKeys); err != nil {
+			return nil, err
+		}
+	}
+	return &prepared, s.appendToLog(d, nil, operation{Kind: prepareCommit, Snapshot: &prepared})
+}
+
+// findEntryKeys returns the served MPD, and the served multivariant playlist or else the only media playlist.
+func findEntryKeys(root string, prepared *snapshot, stored *manifest.Manifest, source io.ReaderAt) ([]string, error) {
+	var mpdKeys, multivariantKeys, mediaKeys []string
 	for _, path := range stored.ListPackagedPlaylists() {
-		object := (&view{committed: prepared}).findCommitted(root + path)
+		object := prepared.findObject(root + path)
 		if object == nil || object.Size == 0 {
+			continue
+		} else if path == stored.Package.MPDPath {
+			mpdKeys = append(mpdKeys, object.Key)
 			continue
 		}
 		content, err := io.ReadAll(io.NewSectionReader(source, object.Extents[0].Offset, object.Size))
 		if err != nil {
 			return nil, err
-		}
-		if playlistKeys = append(playlistKeys, object.Key); path == stored.Package.MPDPath || bytes.Contains(content, []byte("#EXT-X-STREAM-INF")) {
-			entryKeys = append(entryKeys, object.Key)
+		} else if bytes.Contains(content, []byte("#EXT-X-STREAM-INF")) {
+			multivariantKeys = append(multivariantKeys, object.Key)
+		} else {
+			mediaKeys = append(mediaKeys, object.Key)
 		}
 	}
-	if len(entryKeys) == 0 {
-		return playlistKeys, nil
+	if len(multivariantKeys) == 0 {
+		return append(mpdKeys, mediaKeys...), nil
 	}
-	return entryKeys, nil
+	return append(mpdKeys, multivariantKeys...), nil
 }
 
 // archiveLayout describes a tar archive of objects.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
@@ -15,6 +16,8 @@ const (
 	compactionDelay = 5 * time.Second
 	// maxCommitDelay far exceeds the time from the logging of a snapshot to the commit or expiry of its upload.
 	maxCommitDelay = time.Hour
+	// The snapshot of a retained version with more than maxInlineObjects is archived.
+	maxInlineObjects = 16
 )
 
 func (s *Store) scheduleCompaction(d directory) {
@@ -46,45 +49,85 @@ func (s *Store) logCompactionError(d directory, err error) {
 
 // compaction is the part of a log that is still needed.
 type compaction struct {
-	checkpoint                *state
-	operations                []operation
-	isReferenced              map[video.Version]bool
-	isEmpty, releasesSnapshot bool
+	checkpoint *state
+	// operations are those that change the state, beside the checkpoint.
+	operations   []operation
+	isReferenced map[video.Version]bool
+	// visibleVersion is that of view.committed.
+	visibleVersion      video.Version
+	isEmpty, hasChanges bool
 }
 
 func (c *compaction) needsPack(version video.Version, packPosition position) bool {
 	return c.isReferenced[version] || packPosition > c.checkpoint.Position
 }
 
-func (v *view) planCompaction(now time.Time) compaction {
-	planned := compaction{checkpoint: v.clone(), isReferenced: map[video.Version]bool{}}
-	planned.operations = []operation{{Kind: storeCheckpoint, State: planned.checkpoint}}
-	if v.isCommitted() {
-		planned.checkpoint.release(v.committed.Version)
-		planned.releasesSnapshot = !v.committed.IsReleased
-		planned.operations = append(planned.operations, operation{Kind: releaseSnapshot, Version: v.committed.Version})
+func (c *compaction) listPackOperations() []operation {
+	return append([]operation{{Kind: storeCheckpoint, State: c.checkpoint}}, c.operations...)
+}
+
+// applyOperation adds an operation whose effect the checkpoint includes.
+func (c *compaction) applyOperation(kind operationKind, version video.Version) {
+	c.operations = append(c.operations, operation{Kind: kind, Version: version})
+	c.checkpoint.applyOperation(&c.operations[len(c.operations)-1], nil, video.Version{})
+}
+
+func (v *view) planCompaction() *compaction {
+	planned := &compaction{checkpoint: v.clone(), isReferenced: map[video.Version]bool{}, visibleVersion: v.committed.Version}
+	planned.checkpoint.unloadArchives()
+	if !v.committed.IsReleased && (v.isCurrent || v.isTrashed()) {
+		planned.applyOperation(releaseSnapshot, v.committed.Version)
 	}
 	for _, object := range planned.checkpoint.listStoredObjects() {
 		for _, source := range object.Extents {
 			planned.isReferenced[source.Version] = true
 		}
 	}
-	planned.isEmpty = !v.isCommitted() && v.isEmpty() && len(v.Uploads) == 0 && !slices.ContainsFunc(v.Snapshots, func(candidate *snapshot) bool { return candidate.isUnresolved(now) })
+	planned.isEmpty, planned.hasChanges = v.isEmpty() && len(v.Uploads) == 0, len(v.listChanges())+len(v.listUploads()) > 0
 	return planned
+}
+
+// planSnapshots keeps those of storedVersions, which must have been read after the log, and those of the commits in progress.
+func (c *compaction) planSnapshots(storedVersions []video.Version, now time.Time, mayArchive bool) {
+	for _, candidate := range slices.Clone(c.checkpoint.Snapshots) {
+		switch {
+		case !candidate.isUnresolved(now) && !slices.Contains(storedVersions, candidate.Version):
+			c.applyOperation(dropSnapshot, candidate.Version)
+		case candidate.isArchived():
+			c.isReferenced[candidate.ArchivePack] = true
+		case mayArchive && candidate.IsReleased && candidate.Version != c.visibleVersion && len(candidate.Objects) > maxInlineObjects:
+			c.operations = append(c.operations, operation{Kind: archiveSnapshot, Version: candidate.Version})
+		}
+	}
+	c.isEmpty = c.isEmpty && len(c.checkpoint.Snapshots) == 0
+}
+
+// readCompaction plans the compaction of the present log.
+func (s *Store) readCompaction(ctx context.Context, d directory) (*compaction, error) {
+	now := s.getTime()
+	planned, err := readView(ctx, s, d, (*view).planCompaction)
+	if err != nil {
+		return nil, err
+	}
+	var storedVersions []video.Version
+	if len(planned.checkpoint.Snapshots) > 0 && d.videoID != "" {
+		if storedVersions, err = s.Videos.Catalog.ListStoredVersions(ctx, d.videoID); err != nil {
+			return nil, err
+		}
+	}
+	if index := planned.checkpoint.findSnapshot(planned.visibleVersion); index > 0 && !s.keepsHistory() { // A release of v0.8.0 drops the earlier snapshots.
+		storedVersions = slices.DeleteFunc(storedVersions, func(version video.Version) bool { return planned.checkpoint.findSnapshot(version) < index })
+	}
+	planned.planSnapshots(storedVersions, now, s.keepsHistory())
+	return planned, nil
 }
 
 // compact stores a checkpoint, and starts the removal of the earlier packs that it does not reference.
 func (s *Store) compact(ctx context.Context, d directory) error {
-	id := d.getLogID()
-	planned, err := readView(ctx, s, d, func(v *view) compaction { return v.planCompaction(s.getTime()) })
+	id, ctx := d.getLogID(), catalog.WithAttempt(ctx, nil)
+	planned, err := s.readCompaction(ctx, d)
 	if err != nil {
 		return err
-	}
-	for _, kept := range planned.checkpoint.Snapshots { // An undelete or a rollback makes its objects visible again.
-		if planned.isEmpty && d.videoID != "" {
-			_, err := s.Videos.Catalog.GetStoredVersion(ctx, video.Reference{ID: d.videoID, Version: kept.Version})
-			planned.isEmpty = errors.Is(err, kv.ErrNotFound)
-		}
 	}
 	records, erased, err := s.listPacks(ctx, id)
 	if err != nil {
@@ -100,11 +143,19 @@ func (s *Store) compact(ctx context.Context, d directory) error {
 		return err
 	}
 	isNeeded := func(record video.Record) bool { return planned.needsPack(record.Version, getPosition(&record)) }
-	// A sole pack without bytes is usually the last checkpoint.
-	if obsolete := slices.DeleteFunc(records, isNeeded); len(obsolete) <= 1 && !slices.ContainsFunc(obsolete, hasBytes) && !planned.releasesSnapshot {
+	// An empty pack follows a checkpoint that has changes, so that scanUncompactedPacks finds the log.
+	packs := [][]operation{planned.listPackOperations()}
+	if planned.hasChanges && d != bucketDirectory {
+		packs = append(packs, []operation{{Kind: storeCheckpoint}})
+	}
+	// As many packs without bytes are usually those of the last compaction.
+	if obsolete := slices.DeleteFunc(records, isNeeded); len(obsolete) <= len(packs) && !slices.ContainsFunc(obsolete, hasBytes) && len(planned.operations) == 0 {
 		return nil
-	} else if err := s.appendToLog(d, nil, planned.operations...); err != nil {
-		return err
+	}
+	for _, operations := range packs {
+		if err := s.appendRemoval(d, operations...); err != nil {
+			return err
+		}
 	}
 	go func() {
 		records, _, err := s.listPacks(s.ctx, id) // The former head has become a retained version.

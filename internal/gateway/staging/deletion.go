@@ -28,131 +28,176 @@ func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []str
 		keysByDirectory[d] = append(keysByDirectory[d], key)
 	}
 	directories := slices.Collect(maps.Keys(keysByDirectory))
-	results := make([]error, len(directories))
+	results := make([]map[string]error, len(directories))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for index, d := range directories {
 		group.Go(func() error {
-			results[index] = repeatAfterConflict(func() error { return s.deleteKeys(ctx, d, keysByDirectory[d], mayDeleteVideos) })
+			results[index] = s.deleteDirectoryKeys(ctx, d, keysByDirectory[d], mayDeleteVideos)
 			return nil
 		})
 	}
 	err = group.Wait()
 	failures := map[string]error{}
-	for index, d := range directories {
-		for _, key := range keysByDirectory[d] {
-			if results[index] != nil {
-				failures[key] = results[index]
-			}
-		}
+	for _, result := range results {
+		maps.Copy(failures, result)
 	}
 	return failures, err
+}
+
+// deleteDirectoryKeys returns the error of each key that is not deleted.
+func (s *Store) deleteDirectoryKeys(ctx context.Context, d directory, keys []string, mayDeleteVideos bool) map[string]error {
+	var first *deletion
+	err := repeatAfterConflict(func() error {
+		return s.deleteKeys(ctx, d, func() (deletion, error) {
+			planned, err := readView(ctx, s, d, func(v *view) deletion { return v.planDeletion(d, keys, s.getTime()) })
+			if err == nil && (planned.affectsVideo || planned.deletesVideo) && !mayDeleteVideos {
+				err = api.NewProblem(http.StatusForbidden, "deleting objects of video %q needs the scope delete", d.videoID)
+			}
+			first = cmp.Or(first, &planned)
+			return planned, err
+		})
+	})
+	if err == nil && len(first.missedKeys) > 0 {
+		keys, err = first.missedKeys, s.refuseMissedDelete(ctx, d, first.foreignVersion)
+	}
+	failures := map[string]error{}
+	for _, key := range keys {
+		if err != nil {
+			failures[key] = err
+		}
+	}
+	return failures
+}
+
+// refuseMissedDelete returns nil if another directory has the keys of version. Otherwise an absent key may be one that the video has had.
+func (s *Store) refuseMissedDelete(ctx context.Context, d directory, version video.Version) error {
+	if owner, err := s.findOwner(ctx, d, version); owner != nil || err != nil {
+		return err
+	}
+	return api.NewProblem(http.StatusConflict, "video %q exists without S3 keys, because its version was uploaded, edited or mirrored through /v1/: delete it with `vodstore delete`", d.videoID)
 }
 
 // deletion is the effect of deleting some keys of a directory.
 type deletion struct {
 	operations []operation
-	// pendingVersions are commits in progress that would publish a deleted entry.
-	pendingVersions            []video.Version
+	// pendingCommits would publish a deleted entry.
+	pendingCommits             []video.Reference
 	affectsVideo, deletesVideo bool
 	precondition               video.Precondition
-	// missesMirroredVideo means that the keys are absent, but may be those of the video at the site which it was copied from.
-	missesMirroredVideo bool
+	objectDelete               video.ObjectDelete
+	// missedKeys are absent, while the video plays foreignVersion.
+	missedKeys     []string
+	foreignVersion video.Version
+}
+
+// newDeletion returns the object of a deletion at the time of the view.
+func (v *view) newDeletion(key string, now time.Time) *Object {
+	return &Object{Key: key, ModifiedAt: now, VideoOrder: max(1, v.GetLastOrder()), VideoVersion: v.committed.Version}
 }
 
 func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned deletion) {
-	kind := stageDeletion
+	kind, isListed := stageDeletion, map[string]bool{}
 	if d.root == "" {
 		kind = forgetObject
 	}
 	for _, key := range keys {
-		object, committed := v.findObject(key), v.findCommitted(key)
-		// The delete of the video hides its entry, and an undelete restores both.
-		if object != nil && (object != committed || !slices.Contains(v.committed.EntryKeys, key)) {
-			planned.operations = append(planned.operations, operation{Kind: kind, Object: &Object{Key: key, ModifiedAt: now}})
+		if isListed[key] = true; v.findObject(key) != nil {
+			planned.operations = append(planned.operations, operation{Kind: kind, Object: v.newDeletion(key, now)})
+		} else if v.hasForeignVideo() {
+			planned.missedKeys, planned.foreignVersion = append(planned.missedKeys, key), v.Current.Version
 		}
-		planned.affectsVideo = planned.affectsVideo || committed != nil
+		planned.affectsVideo = planned.affectsVideo || v.findCommitted(key) != nil
 	}
-	planned.missesMirroredVideo = len(planned.operations) == 0 && v.video != nil && v.video.Origin != (video.Version{}) && v.video.Origin.IsSibling(v.video.Version)
+	// The last object of a video without an entry counts as one.
+	losesAll := v.isEmptyWithout(isListed)
 	for _, candidate := range v.Snapshots {
-		// The last object of a video without an entry counts as one.
-		losesEntry := slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(candidate.EntryKeys, key) }) || v.isEmpty()
-		if candidate == v.committed {
-			planned.deletesVideo, planned.precondition = losesEntry, v.getPrecondition()
-		} else if losesEntry && !candidate.IsReleased && !d.isSingleFile() {
-			planned.pendingVersions = append(planned.pendingVersions, candidate.Version)
+		entryIndex := slices.IndexFunc(keys, func(key string) bool { return slices.Contains(candidate.EntryKeys, key) })
+		if entryIndex < 0 && !losesAll {
+			continue
+		} else if candidate == v.committed && v.isCurrent {
+			planned.deletesVideo, planned.precondition = true, v.getPrecondition()
+			planned.objectDelete = video.ObjectDelete{Key: keys[max(0, entryIndex)], PreviousOrder: v.DeletionOrder}
+		} else if !candidate.IsReleased && !d.isSingleFile() {
+			planned.pendingCommits = append(planned.pendingCommits, video.Reference{ID: d.videoID, Version: candidate.Version})
 		}
 	}
 	return planned
 }
 
-// deleteKeys plans again after each step. A commit that logs its snapshot after the deletions finds them itself.
-func (s *Store) deleteKeys(ctx context.Context, d directory, keys []string, mayDeleteVideos bool) error {
-	var planned deletion
-	plan := func() (err error) {
-		planned, err = readView(ctx, s, d, func(v *view) deletion { return v.planDeletion(d, keys, s.getTime()) })
-		if err == nil && (planned.affectsVideo || planned.deletesVideo) && !mayDeleteVideos {
-			return api.NewProblem(http.StatusForbidden, "deleting objects of video %q needs the scope delete", d.videoID)
+// deleteKeys plans again after each step. The delete of the video comes first, because it needs no pack.
+// A commit that logs its snapshot after the deletions finds them itself.
+func (s *Store) deleteKeys(ctx context.Context, d directory, plan func() (deletion, error)) error {
+	planned, err := plan()
+	if err == nil && planned.deletesVideo {
+		if err = s.deleteVideo(ctx, d, &planned); err != nil || d.isSingleFile() {
+			return err
 		}
-		return err
+		planned, err = plan()
 	}
-	if err := plan(); err != nil {
-		return err
-	} else if planned.missesMirroredVideo {
-		return api.NewProblem(http.StatusConflict, "video %q was mirrored from another site, which has its objects: delete it with `vodstore delete`", d.videoID)
-	}
-	if len(planned.operations) > 0 {
+	if err == nil && len(planned.operations) > 0 && !d.isSingleFile() {
 		defer s.scheduleCompaction(d)
-		if err := cmp.Or(s.appendToLog(d, nil, planned.operations...), plan()); err != nil {
-			return err
+		if err = s.appendRemoval(d, planned.operations...); err == nil {
+			planned, err = plan()
 		}
 	}
-	if len(planned.pendingVersions) > 0 {
-		if err := cmp.Or(s.abortCommits(ctx, d, planned.pendingVersions), plan()); err != nil {
-			return err
+	if err == nil && len(planned.pendingCommits) > 0 {
+		if err = s.abortUploads(ctx, planned.pendingCommits); err == nil {
+			planned, err = plan()
 		}
 	}
-	if planned.deletesVideo {
-		return s.Videos.DeleteVideo(ctx, d.videoID, planned.precondition)
+	if err == nil && planned.deletesVideo {
+		return s.deleteVideo(ctx, d, &planned)
+	}
+	return err
+}
+
+func (s *Store) deleteVideo(ctx context.Context, d directory, planned *deletion) error {
+	if s.keepsHistory() && !d.isSingleFile() {
+		ctx = catalog.WithObjectDelete(ctx, planned.objectDelete)
+	}
+	return s.Videos.DeleteVideo(ctx, d.videoID, planned.precondition)
+}
+
+// abortUploads returns once each of references has been committed or never will be.
+func (s *Store) abortUploads(ctx context.Context, references []video.Reference) error {
+	for _, reference := range references {
+		if err := s.Videos.Catalog.AbortUpload(ctx, reference); err != nil && !errors.Is(err, catalog.ErrUploadCommitted) {
+			return err
+		}
 	}
 	return nil
 }
 
-// abortCommits returns once each of versions has been committed or never will be.
-func (s *Store) abortCommits(ctx context.Context, d directory, versions []video.Version) error {
-	for _, version := range versions {
-		if err := s.Videos.Catalog.AbortUpload(ctx, video.Reference{ID: d.videoID, Version: version}); err != nil && !errors.Is(err, catalog.ErrUploadCommitted) {
-			return err
-		}
+// abortCommits is abortUploads for the commits of d that have logged their snapshot.
+func (s *Store) abortCommits(ctx context.Context, d directory) error {
+	pending, err := readView(ctx, s, d, func(v *view) []*snapshot { return v.listLaterSnapshots(false) })
+	var references []video.Reference
+	for _, candidate := range pending {
+		references = append(references, video.Reference{ID: d.videoID, Version: candidate.Version})
 	}
-	return nil
+	return cmp.Or(err, s.abortUploads(ctx, references))
 }
 
-// Discard destroys the uncommitted changes and the multipart uploads under a prefix of ListStaged, and ends their commits. The video is unaffected.
+// Discard destroys the uncommitted changes and the multipart uploads under a prefix of ListStaged, and ends their commits.
+// The video is unaffected. It honours the catalog.Attempt in ctx.
 func (s *Store) Discard(ctx context.Context, bucket, prefix string) error {
 	d, err := s.getRootDirectory(ctx, bucket, prefix)
 	if err != nil {
 		return err
-	} else if err := s.appendToLog(d, nil, operation{Kind: discardStaged}); err != nil {
-		return err
 	}
-	pendingVersions, err := readView(ctx, s, d, func(v *view) (versions []video.Version) {
-		for _, candidate := range v.Snapshots {
-			if !candidate.IsReleased {
-				versions = append(versions, candidate.Version)
-			}
+	discard, err := readView(ctx, s, d, func(v *view) operation {
+		if v.isTrashed() {
+			return operation{Kind: discardStaged, Object: v.newDeletion("", s.getTime())}
 		}
-		return versions
+		return operation{Kind: discardStaged}
 	})
-	if err := cmp.Or(err, s.abortCommits(ctx, d, pendingVersions)); err != nil {
+	if err != nil {
+		return err
+	} else if err := s.appendOnce(ctx, packRequest{queueKey: queueKey{directory: d, isRemoval: true}}, discard); err != nil {
+		return err
+	} else if err := s.abortCommits(ctx, d); err != nil {
 		return err
 	}
 	return s.compact(ctx, d)
-}
-
-// isWithdrawn reports whether a discard or the deletion of an entry has followed the view from which prepared was taken.
-func (v *view) isWithdrawn(prepared *snapshot) bool {
-	isAbsent := func(key string) bool { return v.findObject(key) == nil }
-	// An empty log is erased, and the next one starts later.
-	return max(v.Start, v.DiscardedAt) > prepared.Position || slices.ContainsFunc(prepared.EntryKeys, isAbsent) || v.isEmpty()
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -12,12 +14,15 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const (
 	// One read covers the extents of a version that are at most maxGapBytes apart, up to about maxRunBytes.
 	maxGapBytes = packObjectBytes
 	maxRunBytes = 64 << 20
+	// trashCheckInterval bounds how long a read outlasts the erasure or undelete of a version in the trash.
+	trashCheckInterval = time.Second
 )
 
 // copyRange writes a range of the source of source.Version, until that is taken down.
@@ -27,22 +32,57 @@ func (s *Store) copyRange(ctx context.Context, d directory, writer io.Writer, so
 		reference.ID = d.videoID
 	}
 	placement, err := s.Videos.Catalog.GetVersion(ctx, reference)
-	if err != nil {
+	if source.IsOfVideo && errors.Is(err, catalog.ErrVersionNotFound) {
+		return s.copyTrashedRange(ctx, d, writer, source)
+	} else if err != nil {
 		return err
 	}
 	version, err := s.Videos.Versions.OpenForDownload(ctx, placement)
 	if err != nil {
 		return err
 	}
-	if unguarded, lease := writer, takedown.NewLease(&placement.Record, startedAt); source.IsOfVideo {
-		writer = writerFunc(func(data []byte) (int, error) {
-			if err := s.Videos.Versions.Takedowns.RenewLease(ctx, &lease); err != nil {
-				return 0, err
-			}
-			return unguarded.Write(data)
-		})
+	if lease := takedown.NewLease(&placement.Record, startedAt); source.IsOfVideo {
+		writer = guardWriter(writer, func() error { return s.Videos.Versions.Takedowns.RenewLease(ctx, &lease) })
 	}
 	return s.Videos.Downloads.Copy(ctx, writer, version.NewDownloadSource(), source.Offset, source.Length)
+}
+
+// copyTrashedRange is copyRange for the version of catalog.VideoLookup.Trashed.
+func (s *Store) copyTrashedRange(ctx context.Context, d directory, writer io.Writer, source extent) error {
+	var checkedAt time.Time
+	checkTrash := func() error {
+		if time.Since(checkedAt) < trashCheckInterval {
+			return nil
+		}
+		checkedAt = time.Now()
+		lookup, err := s.lookUpVideo(ctx, d)
+		if err == nil && (lookup.Trashed == nil || lookup.Trashed.Version != source.Version) {
+			return fmt.Errorf("version %s of video %q: %w", source.Version, d.videoID, catalog.ErrVersionNotFound)
+		}
+		return err
+	}
+	if err := checkTrash(); err != nil {
+		return err
+	}
+	placement, err := s.Videos.Catalog.GetStoredVersion(ctx, video.Reference{ID: d.videoID, Version: source.Version})
+	if err != nil {
+		return err
+	}
+	version, err := s.Videos.Versions.OpenUnshared(ctx, placement)
+	if err != nil {
+		return err
+	}
+	return s.Videos.Downloads.Copy(ctx, guardWriter(writer, checkTrash), version.NewDownloadSource(), source.Offset, source.Length)
+}
+
+// guardWriter calls check before each write.
+func guardWriter(writer io.Writer, check func() error) io.Writer {
+	return writerFunc(func(data []byte) (int, error) {
+		if err := check(); err != nil {
+			return 0, err
+		}
+		return writer.Write(data)
+	})
 }
 
 type writerFunc func([]byte) (int, error)

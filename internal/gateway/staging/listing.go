@@ -86,7 +86,7 @@ func (s *Store) listEntries(ctx context.Context, bucketName string, query Query,
 		for index, d := range directories {
 			group.Go(func() (err error) {
 				results[index], err = readView(ctx, s, d, func(v *view) []entry {
-					if len(v.Snapshots) > 0 && !v.isCommitted() && len(v.Staged)+len(v.Uploads) == 0 {
+					if len(v.Snapshots) > 0 && !v.isCurrent && len(v.Uploads) == 0 && v.isEmpty() {
 						s.scheduleCompaction(d) // Nothing else tells that the video has left the trash.
 					}
 					return query.groupObjects(list(v))

@@ -62,11 +62,10 @@ func (s *Store) getCachedLog(id string) *cachedLog {
 }
 
 // readLog calls read with the state after all acknowledged packs.
-func (s *Store) readLog(ctx context.Context, id string, read func(*state)) error {
+func (s *Store) readLog(ctx context.Context, id string, read func(*state) error) error {
 	head, err := s.Videos.Catalog.GetVideo(ctx, id)
 	if errors.Is(err, kv.ErrNotFound) {
-		read(newState(0))
-		return nil
+		return read(newState(0))
 	} else if err != nil {
 		return err
 	}
@@ -87,8 +86,30 @@ func (s *Store) readLog(ctx context.Context, id string, read func(*state)) error
 		log.entryCount.Store(int64(entryCount))
 		s.logs.Set(id, log) // This updates its weight.
 	}
-	read(log.state)
-	return nil
+	return read(log.state)
+}
+
+// loadArchive gives an archived snapshot of current its objects, in place of any other's.
+func (s *Store) loadArchive(ctx context.Context, d directory, current *state, archived *snapshot) error {
+	if !archived.isArchived() || archived.Objects != nil {
+		return nil
+	}
+	placement, err := s.Videos.Catalog.GetVersion(ctx, video.Reference{ID: d.getLogID(), Version: archived.ArchivePack})
+	if err != nil {
+		return err
+	}
+	archive, err := s.readPack(ctx, &placement.Record)
+	if err != nil {
+		return err
+	}
+	for _, checkpoint := range archive.listCheckpoints() {
+		if index := checkpoint.findSnapshot(archived.Version); index >= 0 && checkpoint.Snapshots[index].Objects != nil {
+			current.unloadArchives()
+			current.editSnapshot(current.findSnapshot(archived.Version), func(edited *snapshot) { edited.Objects = checkpoint.Snapshots[index].Objects })
+			return nil
+		}
+	}
+	return fmt.Errorf("version %s of %q lacks the objects of the video's version %s", archived.ArchivePack, placement.ID, archived.Version)
 }
 
 func (l *cachedLog) resetUnlessStart(start position) {
@@ -147,6 +168,30 @@ func (s *Store) applyStoredPacks(ctx context.Context, id string, log *cachedLog)
 			log.ownPacks.Delete(predecessor)
 		}
 	}
+	// The packs before a checkpoint need no read, so the latest come first, in batches of increasing size.
+	var packs []*pack
+	for len(records) > 0 {
+		first := max(0, len(records)-len(packs)-1)
+		batch, err := s.readPacks(ctx, records[first:], ownPacks)
+		if err != nil {
+			return err
+		}
+		packs, records = append(batch, packs...), records[:first]
+		for _, next := range batch {
+			for _, checkpoint := range next.listCheckpoints() {
+				records = slices.DeleteFunc(records, func(record video.Record) bool {
+					return checkpoint.Start == log.state.Start && getPosition(&record) <= checkpoint.Position
+				})
+			}
+		}
+	}
+	log.state.applyPacks(packs)
+	log.lastVersion = head.Version
+	return nil
+}
+
+// readPacks reads those of records that ownPacks lacks.
+func (s *Store) readPacks(ctx context.Context, records []video.Record, ownPacks map[video.Version]*pack) ([]*pack, error) {
 	packs := make([]*pack, len(records))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
@@ -158,12 +203,7 @@ func (s *Store) applyStoredPacks(ctx context.Context, id string, log *cachedLog)
 			})
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	log.state.applyPacks(packs)
-	log.lastVersion = head.Version
-	return nil
+	return packs, group.Wait()
 }
 
 func (s *Store) readPack(ctx context.Context, record *video.Record) (*pack, error) {

@@ -38,9 +38,20 @@ const (
 type queuedWrite struct {
 	operations []operation
 	body       *body // nil without bytes
-	// assumedBucket, unless nil, was read before the request began. Its pack confirms it.
-	assumedBucket *api.Bucket
-	result        chan error
+	result     chan error
+}
+
+// queueKey gives the removals of a log their own packs, which need no free space and wait for no bytes.
+type queueKey struct {
+	directory
+	isRemoval bool
+}
+
+// packRequest is the destination and the conditions of one pack.
+type packRequest struct {
+	queueKey
+	precondition video.Precondition
+	prepared     *ingest.Prepared
 }
 
 // writeQueue has the writes of one log that await their pack. Store.mutex guards its fields.
@@ -51,19 +62,28 @@ type writeQueue struct {
 
 // appendToLog returns once operations are durable. The writes that queue behind a pack form the next one, in order.
 func (s *Store) appendToLog(d directory, content *body, operations ...operation) error {
-	return <-s.enqueueWrite(d, &queuedWrite{operations: operations, body: content})
+	return <-s.enqueueWrite(queueKey{directory: d}, &queuedWrite{operations: operations, body: content})
 }
 
-func (s *Store) enqueueWrite(d directory, write *queuedWrite) (result <-chan error) {
-	id := d.getLogID()
+// appendRemoval is appendToLog for operations that add no object.
+func (s *Store) appendRemoval(d directory, operations ...operation) error {
+	return <-s.enqueueWrite(queueKey{directory: d, isRemoval: true}, &queuedWrite{operations: operations})
+}
+
+// appendOnce stores operations in a pack of their own, whose commit also stores the receipt of the catalog.Attempt in ctx.
+func (s *Store) appendOnce(ctx context.Context, request packRequest, operations ...operation) error {
+	return retryWhileUnavailable(ctx, func() error { return s.writePack(ctx, request, []*queuedWrite{{operations: operations}}) })
+}
+
+func (s *Store) enqueueWrite(key queueKey, write *queuedWrite) (result <-chan error) {
 	write.result = make(chan error, 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue := s.queues[id]
+	queue := s.queues[key]
 	if queue == nil {
 		queue = &writeQueue{hasGrown: make(chan struct{}, 1)}
-		s.queues[id] = queue
-		go s.drainQueue(id, queue)
+		s.queues[key] = queue
+		go s.drainQueue(key, queue)
 	}
 	queue.writes = append(queue.writes, write)
 	select {
@@ -75,15 +95,15 @@ func (s *Store) enqueueWrite(d directory, write *queuedWrite) (result <-chan err
 
 // drainQueue lets the clients of one pack join the next. Otherwise they would alternate with the waiting ones,
 // in twice as many packs. It waits for them no longer than the pack took.
-func (s *Store) drainQueue(id string, queue *writeQueue) {
+func (s *Store) drainQueue(key queueKey, queue *writeQueue) {
 	var next *ingest.Prepared
 	defer func() { next.Discard(s.ctx) }()
-	for batch, packCount := s.takeBatch(id, queue, 0, 0), 1; len(batch) > 0; packCount++ {
+	for batch, packCount := s.takeBatch(key, queue, 0, 0), 1; len(batch) > 0; packCount++ {
 		startedAt, prepared := time.Now(), next
-		if packCount >= minPacksBeforePreparing {
-			next = s.uploader.Prepare(s.ctx, id, sumBodyBytes(batch))
+		if packCount >= minPacksBeforePreparing && !key.isRemoval {
+			next = s.uploader.Prepare(s.ctx, key.getLogID(), sumBodyBytes(batch))
 		}
-		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, id, batch, prepared) })
+		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, packRequest{queueKey: key, prepared: prepared}, batch) })
 		if prepared.Discard(s.ctx); time.Since(startedAt) > maxPreparedAge {
 			next.Discard(s.ctx)
 			next, packCount = nil, 0
@@ -94,7 +114,7 @@ func (s *Store) drainQueue(id string, queue *writeQueue) {
 		for _, write := range batch {
 			write.result <- err
 		}
-		batch = s.takeBatch(id, queue, clientCount, min(time.Since(startedAt), maxBatchDelay))
+		batch = s.takeBatch(key, queue, clientCount, min(time.Since(startedAt), maxBatchDelay))
 	}
 }
 
@@ -108,7 +128,7 @@ func sumBodyBytes(batch []*queuedWrite) (size int64) {
 }
 
 // takeBatch waits up to delay for expectedCount writes. It removes an empty queue.
-func (s *Store) takeBatch(id string, queue *writeQueue, expectedCount int, delay time.Duration) []*queuedWrite {
+func (s *Store) takeBatch(key queueKey, queue *writeQueue, expectedCount int, delay time.Duration) []*queuedWrite {
 	timeout := time.After(delay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -121,7 +141,7 @@ func (s *Store) takeBatch(id string, queue *writeQueue, expectedCount int, delay
 		}
 		if batch := queue.writes[:count]; count >= expectedCount || size >= fullPackBytes {
 			if queue.writes = queue.writes[count:]; count == 0 {
-				delete(s.queues, id)
+				delete(s.queues, key)
 			}
 			return batch
 		}
@@ -147,7 +167,7 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	return err
 }
 
-func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite, prepared *ingest.Prepared) error {
+func (s *Store) writePack(ctx context.Context, request packRequest, batch []*queuedWrite) error {
 	if err := s.Videos.Catalog.CheckUpgradeComplete(ctx); err != nil {
 		return err
 	}
@@ -165,11 +185,19 @@ func (s *Store) writePack(ctx context.Context, id string, batch []*queuedWrite, 
 		return api.NewProblem(http.StatusRequestEntityTooLarge, "the list of the prefix's objects has %d bytes, expected at most %d", len(index), manifest.MaxObjectBytes)
 	}
 	size := source.setIndex(index)
-	request := ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout, Prepared: prepared, BeforeCommit: s.startBucketCheck(ctx, batch)}
-	result, err := s.uploader.Upload(ctx, request, source, size, func(source io.ReaderAt) (*media.Asset, error) {
+	id := request.getLogID()
+	upload := ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout, Prepared: request.prepared, Precondition: request.precondition}
+	if !request.isRemoval && request.directory != bucketDirectory {
+		upload.BeforeCommit = func(ctx context.Context, _ video.Version, _ *manifest.Manifest) error {
+			return s.confirmBucket(ctx, request.directory, operations)
+		}
+	}
+	result, err := s.uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		return media.OpenConcatenation(source, size, int64(len(index)), packObjectBytes), nil
 	})
-	if err != nil {
+	if errors.Is(err, errBucketBeingDeleted) {
+		return s.cancelBucketDeletion(ctx, request.bucket)
+	} else if err != nil {
 		return err
 	}
 	s.packCount.Inc()

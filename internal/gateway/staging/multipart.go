@@ -79,7 +79,7 @@ func (s *Store) AbortUpload(ctx context.Context, bucket, key, uploadID string) e
 		return err
 	}
 	defer s.scheduleCompaction(d)
-	return s.appendToLog(d, nil, operation{Kind: abortUpload, Object: &Object{UploadID: uploadID}})
+	return s.appendRemoval(d, operation{Kind: abortUpload, Object: &Object{UploadID: uploadID}})
 }
 
 // completion is the object that the parts of an upload form.

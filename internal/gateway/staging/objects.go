@@ -1,11 +1,14 @@
 package staging
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // commitName is the key below a prefix whose PUT commits that prefix. It is not stored.
@@ -25,31 +28,53 @@ func (s *Store) BeginPut(bucket, key string) (finish func(context.Context, map[s
 }
 
 func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, headers map[string]string, content io.Reader) (object *Object, err error) {
-	assumed := s.assumeBucket(bucket, key)
-	d, received, err := s.receiveWrite(ctx, assumed, bucket, key, content)
+	d, received, err := s.receiveWrite(ctx, s.assumeBucket(bucket, key), bucket, key, content)
 	if err != nil {
 		s.arrivals.remove(own, err)
 		return nil, err
 	}
 	defer received.release()
 	object = &Object{Key: key, Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: headers}
-	if d.root != "" && key == d.root+commitName {
+	if d.isCommitKey(key) {
 		s.arrivals.remove(own, nil)
-		_, err = s.Commit(ctx, bucket, api.CommitRequest{Prefix: d.root})
+		_, _, err = s.Commit(ctx, bucket, api.CommitRequest{Prefix: d.root})
 		return object, err
 	}
 	defer func() { s.arrivals.remove(own, err) }()
-	if d.isSingleFile() {
-		return object, s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received) })
+	if err = s.storeObject(ctx, own, d, object, received); !errors.Is(err, errRulesChanged) {
+		return object, err
 	}
-	write := &queuedWrite{operations: []operation{{Kind: putObject, Object: object}}, body: received, assumedBucket: assumed}
-	return object, s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(d, write) })
+	current, err := s.GetBucket(ctx, bucket)
+	if err != nil {
+		return nil, err
+	} else if d, err = findWritableDirectory(current, key); err != nil {
+		return nil, err
+	} else if d.isCommitKey(key) {
+		return nil, errRulesChanged
+	}
+	return object, s.storeObject(ctx, own, d, object, received)
+}
+
+func (d directory) isCommitKey(key string) bool { return d.root != "" && key == d.root+commitName }
+
+func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, object *Object, received *body) error {
+	if d.isSingleFile() {
+		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received) })
+	}
+	write := &queuedWrite{operations: []operation{{Kind: putObject, Object: object}}, body: received}
+	return s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) })
 }
 
 // receiveWrite checks the bucket's rules and quota before it reads content. It reads the bucket if that is nil.
 func (s *Store) receiveWrite(ctx context.Context, bucket *api.Bucket, bucketName, key string, content io.Reader) (d directory, _ *body, err error) {
 	if bucket == nil {
-		err = retryWhileUnavailable(ctx, func() (err error) { bucket, err = s.refreshBucket(ctx, bucketName); return err })
+		err = retryWhileUnavailable(ctx, func() error {
+			stored, err := s.refreshBucket(ctx, bucketName)
+			if err == nil {
+				bucket = stored.Bucket
+			}
+			return err
+		})
 	}
 	if err != nil {
 		return d, nil, err
@@ -84,8 +109,29 @@ func (s *Store) GetObject(ctx context.Context, bucketName, key string) (StoredOb
 	return StoredObject{object, d}, err
 }
 
-// ReadObject writes length bytes from offset. It fails with catalog.ErrVersionNotFound if they have been moved or removed since GetObject.
+// ReadObject writes length bytes from offset. It follows bytes that a commit or a delete of the video has moved, and
+// fails with catalog.ErrVersionNotFound if the object has been replaced or deleted and its bytes are gone.
 func (s *Store) ReadObject(ctx context.Context, writer io.Writer, object StoredObject, offset, length int64) error {
+	failureCount := 0
+	advancing := writerFunc(func(data []byte) (int, error) {
+		count, err := writer.Write(data)
+		offset, length, failureCount = offset+int64(count), length-int64(count), 0
+		return count, err
+	})
+	for {
+		readErr := s.copyExtents(ctx, advancing, object, offset, length)
+		if failureCount++; !errors.Is(readErr, kv.ErrNotFound) || failureCount == maxConflictCount {
+			return readErr
+		}
+		moved, err := readView(ctx, s, object.directory, func(v *view) *Object { return v.findObject(object.Key) })
+		if err != nil || moved == nil || moved.ETag != object.ETag || moved.Size != object.Size {
+			return cmp.Or(err, readErr)
+		}
+		object.Object = moved
+	}
+}
+
+func (s *Store) copyExtents(ctx context.Context, writer io.Writer, object StoredObject, offset, length int64) error {
 	for _, source := range object.Extents {
 		skipped := min(offset, source.Length)
 		source.Offset, source.Length = source.Offset+skipped, min(source.Length-skipped, length)

@@ -3,6 +3,7 @@ package staging
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -26,6 +27,9 @@ type Object struct {
 	// Position is that of the pack that staged the object or its deletion.
 	Position  position `cbor:"9,keyasint,omitempty"`
 	IsDeleted bool     `cbor:"10,keyasint,omitempty"`
+	// VideoOrder and VideoVersion of a deletion are those of its view, so that an undelete or a rollback can undo it. VideoOrder is 0 only from v0.8.0.
+	VideoOrder   uint64        `cbor:"11,keyasint,omitempty"`
+	VideoVersion video.Version `cbor:"12,keyasint,omitzero"`
 }
 
 // extent is a range of the source of a pack, or of the video.
@@ -39,7 +43,7 @@ type extent struct {
 // position is the creation time of a pack. The catalog makes it increase with each version of an ID, also after a delete.
 type position int64
 
-// snapshot is the objects of one version of the video. It is logged before that version is committed, and applies while it is current.
+// snapshot is the objects of one version of the video. It is logged before that version is committed, and kept while it is stored.
 type snapshot struct {
 	Version video.Version
 	// Position is that of the last pack that the snapshot includes.
@@ -49,12 +53,29 @@ type snapshot struct {
 	// EntryKeys are the objects whose deletion takes the video down.
 	EntryKeys  []string
 	PreparedAt time.Time
+	// IsReleased means that the commit has ended. It has succeeded if the version is stored.
 	IsReleased bool
+	// Entry is the api.CommitRequest.Entry that later commits keep.
+	Entry string `cbor:",omitempty"`
+	// OrderLimit is the video.Precondition.IfOrderBelow of the commit.
+	OrderLimit uint64 `cbor:",omitempty"`
+	// ArchivePack, unless zero, has the last checkpoint with Objects. They are nil until a reader loads them.
+	ArchivePack video.Version `cbor:",omitzero"`
 }
 
 // isUnresolved reports whether the commit of the snapshot may be in progress, or may lack its release.
 func (s *snapshot) isUnresolved(now time.Time) bool {
 	return !s.IsReleased && now.Sub(s.PreparedAt) < maxCommitDelay
+}
+
+func (s *snapshot) isArchived() bool { return s.ArchivePack != video.Version{} }
+
+// findObject returns nil for an absent key.
+func (s *snapshot) findObject(key string) *Object {
+	if index, found := slices.BinarySearchFunc(s.Objects, key, func(object *Object, key string) int { return strings.Compare(object.Key, key) }); found {
+		return s.Objects[index]
+	}
+	return nil
 }
 
 // state is the result of a log's operations.
@@ -67,6 +88,8 @@ type state struct {
 	Parts       map[string]map[int]*Object
 	Snapshots   []*snapshot
 	DiscardedAt position `cbor:",omitempty"`
+	// OrderLimit is the highest of the successful commits.
+	OrderLimit uint64 `cbor:",omitempty"`
 }
 
 func newState(start position) *state {
@@ -74,7 +97,7 @@ func newState(start position) *state {
 }
 
 func (s *state) clone() *state {
-	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt}
+	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit}
 	for id, parts := range s.Parts {
 		cloned.Parts[id] = maps.Clone(parts)
 	}
@@ -96,9 +119,14 @@ const (
 	prepareCommit
 	// releaseSnapshot drops what a committed snapshot has made obsolete.
 	releaseSnapshot
+	// discardStaged with an Object replaces each staged object by that deletion, so that no key of a video in the trash returns.
 	discardStaged
 	// storeCheckpoint changes nothing. It lets a reader skip the packs up to the position of its state.
 	storeCheckpoint
+	// dropSnapshot is for a version that is not stored, and never will be.
+	dropSnapshot
+	// archiveSnapshot leaves the objects of a snapshot in the checkpoint of its pack, so that later ones can omit them.
+	archiveSnapshot
 )
 
 type operation struct {
@@ -125,6 +153,15 @@ type pack struct {
 	operations []operation
 }
 
+func (p *pack) listCheckpoints() (checkpoints []*state) {
+	for _, operation := range p.operations {
+		if operation.State != nil {
+			checkpoints = append(checkpoints, operation.State)
+		}
+	}
+	return checkpoints
+}
+
 func (s *state) applyPack(next *pack) {
 	s.Position = next.position
 	offset := next.indexBytes
@@ -137,11 +174,11 @@ func (s *state) applyPack(next *pack) {
 				offset += object.Size
 			}
 		}
-		s.applyOperation(&operation, &object)
+		s.applyOperation(&operation, &object, next.version)
 	}
 }
 
-func (s *state) applyOperation(operation *operation, object *Object) {
+func (s *state) applyOperation(operation *operation, object *Object, packVersion video.Version) {
 	switch operation.Kind {
 	case putObject, putObjectIfAbsent, stageDeletion:
 		if object.IsDeleted = operation.Kind == stageDeletion; operation.Kind != putObjectIfAbsent || s.Staged[object.Key] == nil {
@@ -172,10 +209,40 @@ func (s *state) applyOperation(operation *operation, object *Object) {
 		s.release(operation.Version)
 	case discardStaged:
 		s.DiscardedAt = s.Position
-		clear(s.Staged)
 		clear(s.Uploads)
 		clear(s.Parts)
+		for key, staged := range s.Staged {
+			if operation.Object == nil {
+				delete(s.Staged, key)
+			} else if !staged.IsDeleted {
+				deletion := *object
+				deletion.Key, deletion.IsDeleted = key, true
+				s.Staged[key] = &deletion
+			}
+		}
+	case dropSnapshot:
+		s.Snapshots = slices.DeleteFunc(s.Snapshots, func(candidate *snapshot) bool { return candidate.Version == operation.Version })
+	case archiveSnapshot:
+		if index := s.findSnapshot(operation.Version); index >= 0 && !s.Snapshots[index].isArchived() {
+			s.editSnapshot(index, func(edited *snapshot) { edited.ArchivePack, edited.Objects = packVersion, nil })
+		}
 	case storeCheckpoint:
+	}
+}
+
+// editSnapshot replaces a snapshot by an edited copy, because clones of the state share it.
+func (s *state) editSnapshot(index int, edit func(*snapshot)) {
+	edited := *s.Snapshots[index]
+	edit(&edited)
+	s.Snapshots[index] = &edited
+}
+
+// unloadArchives removes the objects that a reader has loaded from archive packs.
+func (s *state) unloadArchives() {
+	for index, candidate := range s.Snapshots {
+		if candidate.isArchived() && candidate.Objects != nil {
+			s.editSnapshot(index, func(edited *snapshot) { edited.Objects = nil })
+		}
 	}
 }
 
@@ -207,9 +274,13 @@ func (s *state) release(version video.Version) {
 	if index < 0 {
 		return
 	}
-	released := *s.Snapshots[index]
-	released.IsReleased = true
-	s.Snapshots = append([]*snapshot{&released}, s.Snapshots[index+1:]...)
+	for earlier := range index + 1 {
+		if !s.Snapshots[earlier].IsReleased {
+			s.editSnapshot(earlier, func(edited *snapshot) { edited.IsReleased = true })
+		}
+	}
+	released := s.Snapshots[index]
+	s.OrderLimit = max(s.OrderLimit, released.OrderLimit)
 	maps.DeleteFunc(s.Staged, func(_ string, object *Object) bool { return object.Position <= released.Position })
 	for _, object := range released.Objects {
 		s.removeUpload(object.UploadID)
@@ -228,8 +299,8 @@ func (s *state) listStoredObjects() []*Object {
 // applyPacks takes the stored packs after s.Position in order. Those before a checkpoint may be missing.
 func (s *state) applyPacks(packs []*pack) {
 	for _, next := range packs {
-		for _, operation := range next.operations {
-			if checkpoint := operation.State; checkpoint != nil && checkpoint.Start == s.Start && checkpoint.Position > s.Position {
+		for _, checkpoint := range next.listCheckpoints() {
+			if checkpoint.Start == s.Start && checkpoint.Position > s.Position {
 				*s = *checkpoint.clone()
 			}
 		}

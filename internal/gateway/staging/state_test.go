@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // simulatedLog runs the steps of commits and compactions separately, so that they interleave and can be abandoned.
@@ -33,7 +34,7 @@ func (l *simulatedLog) appendPack(t require.TestingT, operations ...operation) {
 
 func (l *simulatedLog) readView(cached *state) *view {
 	cached.applyPacks(slices.DeleteFunc(slices.Clone(l.stored), func(stored *pack) bool { return stored.position <= cached.Position }))
-	return newView(cached, videoLookup{video: l.current})
+	return newView(cached, catalog.VideoLookup{Current: l.current})
 }
 
 func (l *simulatedLog) beginCommit(t *rapid.T, v *view) {
@@ -52,9 +53,10 @@ func (l *simulatedLog) beginCommit(t *rapid.T, v *view) {
 }
 
 func (l *simulatedLog) beginCompaction(t *rapid.T, v *view) {
-	planned := v.planCompaction(time.Time{})
+	planned := v.planCompaction()
+	planned.planSnapshots([]video.Version{v.committed.Version}, time.Time{}, true)
 	l.steps = append(l.steps, func() {
-		l.appendPack(t, planned.operations...)
+		l.appendPack(t, planned.listPackOperations()...)
 		for _, stored := range l.stored {
 			if !planned.needsPack(stored.version, stored.position) {
 				l.steps = append(l.steps, func() { l.stored = slices.DeleteFunc(l.stored, func(other *pack) bool { return other == stored }) })
@@ -99,7 +101,7 @@ func TestCommitsAndCompactionsChangeNoObject(t *testing.T) {
 }
 
 func TestStoredIndexKeepsItsEncoding(t *testing.T) {
-	object := &Object{"k", 1, "e", time.Unix(2, 0), map[string]string{"h": "v"}, "u", 3, []extent{{Version: video.Version{4}, Length: 5}}, 6, true}
+	object := &Object{"k", 1, "e", time.Unix(2, 0), map[string]string{"h": "v"}, "u", 3, []extent{{Version: video.Version{4}, Length: 5}}, 6, true, 0, video.Version{}}
 	checkpoint := newState(7)
 	checkpoint.Snapshots = []*snapshot{{Position: 8, PreparedAt: time.Unix(9, 0)}}
 	index, err := encodeIndex([]operation{{Kind: storeCheckpoint, Object: object, Parts: []Part{{1, "e"}}, State: checkpoint}})

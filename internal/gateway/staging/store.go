@@ -37,6 +37,8 @@ const (
 	packRetention = 100 * 365 * 24 * time.Hour
 	// maxBodyCount bounds the spool files. Further requests wait.
 	maxBodyCount = 512
+	// historyFormatLevel is that from which all nodes know a video.ObjectDelete and the snapshots of retained versions.
+	historyFormatLevel = 6
 )
 
 // Config has the parts of the gateway that a store uses.
@@ -57,15 +59,17 @@ type Store struct {
 	uploader  *ingest.Uploader
 	logs      *otter.Cache[string, *cachedLog]
 	bodySlots *semaphore.Weighted
-	arrivals  arrivals
-	usage     atomic.Pointer[usage]
-	packCount prometheus.Counter
+	// bucketWriteSlot keeps this gateway's conditional writes of buckets from conflicting.
+	bucketWriteSlot *semaphore.Weighted
+	arrivals        arrivals
+	usage           atomic.Pointer[usage]
+	packCount       prometheus.Counter
 	// recentBuckets has a recentBucket for each name.
 	recentBuckets sync.Map
 
 	mutex sync.Mutex
-	// These are by log ID. Each queue has a goroutine, and each channel is closed at the end of a commit.
-	queues      map[string]*writeQueue
+	// commits and compactions are by log ID. Each queue has a goroutine, and each channel is closed at the end of a commit.
+	queues      map[queueKey]*writeQueue
 	commits     map[string]chan struct{}
 	compactions map[string]*time.Timer
 }
@@ -74,7 +78,7 @@ type Store struct {
 func New(ctx context.Context, config Config) *Store {
 	shared, factory := config.Videos.Uploader, promauto.With(config.Videos.Metrics)
 	s := &Store{
-		Config: config, ctx: ctx, bodySlots: semaphore.NewWeighted(maxBodyCount),
+		Config: config, ctx: ctx, bodySlots: semaphore.NewWeighted(maxBodyCount), bucketWriteSlot: semaphore.NewWeighted(1),
 		uploader: &ingest.Uploader{
 			Catalog: shared.Catalog, Client: shared.Client, Logger: shared.Logger, ListServers: shared.ListServers,
 			Memory: ingest.NewMemory(config.MemoryBytes), RetainReplacedFor: packRetention,
@@ -84,7 +88,7 @@ func New(ctx context.Context, config Config) *Store {
 			Weigher:       func(_ string, log *cachedLog) uint32 { return uint32(min(log.entryCount.Load()+2, math.MaxUint32)) },
 		}),
 		packCount: factory.NewCounter(prometheus.CounterOpts{Name: "staged_packs_total", Help: "Batches of S3 writes that this gateway has stored."}),
-		queues:    map[string]*writeQueue{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},
+		queues:    map[queueKey]*writeQueue{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},
 	}
 	s.usage.Store(&usage{})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staged_bytes", Help: "Bytes of the cluster's uncommitted S3 objects; 0 without --s3-listen."}, func() float64 {
@@ -95,6 +99,9 @@ func New(ctx context.Context, config Config) *Store {
 	})
 	return s
 }
+
+// keepsHistory reports whether the keys of versions other than the current one are stored.
+func (s *Store) keepsHistory() bool { return s.Videos.Catalog.GetFormatLevel() >= historyFormatLevel }
 
 // getTime has the resolution of Last-Modified, so that listings and headers agree.
 func (s *Store) getTime() time.Time { return s.Videos.Catalog.Now().UTC().Truncate(time.Second) }

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,7 +23,7 @@ const (
 	idleDuration = 10 * time.Minute
 )
 
-// usage sums the packs that a later one has replaced. A committed directory has none.
+// usage sums the packs that have bytes. A committed directory has none.
 type usage struct {
 	bytesByBucket map[string]int64
 	totalBytes    int64
@@ -46,7 +47,7 @@ func (s *Store) Run(ctx context.Context) {
 
 func (s *Store) measureUsage(ctx context.Context) (idleIDs []string, err error) {
 	measured, ages, now := &usage{bytesByBucket: map[string]int64{}}, map[string]time.Duration{}, s.Videos.Catalog.Now()
-	err = s.Videos.Catalog.ScanStagedVersions(ctx, video.StagingPrefix, func(record *video.Record) {
+	err = s.scanUncompactedPacks(ctx, video.StagingPrefix, func(record *video.Record) {
 		age := now.Sub(record.CreatedAt)
 		if youngest, found := ages[record.ID]; !found || age < youngest {
 			ages[record.ID] = age
@@ -56,11 +57,31 @@ func (s *Store) measureUsage(ctx context.Context) (idleIDs []string, err error) 
 			measured.totalBytes, measured.oldestAge = measured.totalBytes+record.Size, max(measured.oldestAge, age)
 		}
 	})
+	for bucket := range measured.bytesByBucket {
+		err = cmp.Or(err, s.excludeObsoleteBytes(ctx, measured, bucket))
+	}
 	if err == nil {
 		s.usage.Store(measured)
 	}
 	maps.DeleteFunc(ages, func(_ string, age time.Duration) bool { return age < idleDuration })
 	return slices.Collect(maps.Keys(ages)), err
+}
+
+// excludeObsoleteBytes counts the objects of a bucket whose packs exceed its quota, and removes the overwritten ones.
+func (s *Store) excludeObsoleteBytes(ctx context.Context, measured *usage, name string) error {
+	bucket, err := s.GetBucket(ctx, name)
+	if errors.Is(err, ErrNoBucket) {
+		return nil
+	} else if err != nil || measured.bytesByBucket[name] <= bucket.MaxStagedBytes {
+		return err
+	}
+	prefixes, err := s.ListStaged(ctx, name)
+	measured.bytesByBucket[name] = 0
+	for _, staged := range prefixes {
+		measured.bytesByBucket[name] += staged.Size
+		s.scheduleCompaction(directory{name, staged.Prefix, staged.VideoID})
+	}
+	return err
 }
 
 // ListStaged describes the directories of a bucket that have uncommitted changes or multipart uploads.
@@ -69,9 +90,11 @@ func (s *Store) ListStaged(ctx context.Context, bucketName string) ([]api.Staged
 	if err != nil {
 		return nil, err
 	}
-	ids, err := s.listUncompactedLogs(ctx, formatLogID(bucketName, ""))
-	prefixes := []api.StagedPrefix{}
-	for _, id := range ids {
+	ids, prefixes := map[string]bool{}, []api.StagedPrefix{}
+	if err := s.scanUncompactedPacks(ctx, formatLogID(bucketName, ""), func(record *video.Record) { ids[record.ID] = true }); err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
 		_, root := parseLogID(id)
 		d := directory{bucketName, root, findDirectory(bucket, root).videoID}
 		described, err := readView(ctx, s, d, func(v *view) api.StagedPrefix { return v.describeStaged(d) })
@@ -81,24 +104,23 @@ func (s *Store) ListStaged(ctx context.Context, bucketName string) ([]api.Staged
 			prefixes = append(prefixes, described)
 		}
 	}
-	return prefixes, err
+	return prefixes, nil
 }
 
-// listUncompactedLogs spares the reads of the directories whose log is one checkpoint.
-func (s *Store) listUncompactedLogs(ctx context.Context, prefix string) ([]string, error) {
-	ids := map[string]bool{}
-	err := s.Videos.Catalog.ScanStagedVersions(ctx, prefix, func(record *video.Record) { ids[record.ID] = true })
+// scanUncompactedPacks omits the heads that may be a checkpoint, so it visits no pack of a log that is only that.
+func (s *Store) scanUncompactedPacks(ctx context.Context, prefix string, visit func(*video.Record)) error {
+	err := s.Videos.Catalog.ScanStagedVersions(ctx, prefix, visit)
 	for after, isComplete := "", false; err == nil && !isComplete; {
 		var heads []*video.Placement
 		heads, err = s.Videos.Catalog.ListStagingIDs(ctx, after, prefix, catalog.MaxListLimit)
 		for _, head := range heads {
 			if after = head.ID; hasBytes(head.Record) || getPosition(&head.Record) == getStart(&head.Record) {
-				ids[head.ID] = true
+				visit(&head.Record)
 			}
 		}
 		isComplete = len(heads) < catalog.MaxListLimit
 	}
-	return slices.Sorted(maps.Keys(ids)), err
+	return err
 }
 
 func (v *view) describeStaged(d directory) api.StagedPrefix {

@@ -4,51 +4,83 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// view is a directory at one time: the snapshot of the video's current version, overlaid by the later changes.
+// view is a directory at one time: the snapshot of one version of the video, overlaid by the later changes.
 type view struct {
 	*state
-	videoLookup
-	// committed is empty unless the current version came from this directory.
+	catalog.VideoLookup
+	// committed is that of the current version, or else that of Trashed. It is empty if neither came from this directory.
 	committed *snapshot
+	isCurrent bool
+	// deletedKey is the key of committed whose deletion has moved the video to the trash.
+	deletedKey string
+	// undoneOrder is that of the last delete that an undelete of committed has undone, together with the deletions of keys up to it.
+	undoneOrder uint64
 }
 
-func newView(current *state, lookup videoLookup) *view {
-	v := &view{state: current, videoLookup: lookup, committed: &snapshot{}}
-	if index := current.findSnapshot(lookup.getVersion()); index >= 0 {
-		v.committed = current.Snapshots[index]
+func newView(current *state, lookup catalog.VideoLookup) *view {
+	v := &view{state: current, VideoLookup: lookup, committed: &snapshot{}}
+	record, previousOrder := lookup.Trashed, lookup.DeletionOrder
+	if v.isCurrent = lookup.Current != nil && current.findSnapshot(lookup.Current.Version) >= 0; v.isCurrent {
+		record = &lookup.Current.Record
+	} else if record == nil || current.findSnapshot(record.Version) < 0 || current.OrderLimit > lookup.DeletionOrder { // A later commit has taken its keys.
+		return v
+	} else {
+		v.deletedKey, previousOrder = record.Deletion.Actor.ObjectDelete.Key, record.Deletion.Actor.ObjectDelete.PreviousOrder
+	}
+	if v.committed = current.Snapshots[current.findSnapshot(record.Version)]; schema.EncodeTime(record.CreatedAt) <= previousOrder {
+		v.undoneOrder = previousOrder
 	}
 	return v
 }
 
-func (v *view) isCommitted() bool { return v.committed.Version != video.Version{} }
+func (v *view) isTrashed() bool { return v.deletedKey != "" }
+
+// hasForeignVideo reports whether the current version has no keys in this directory.
+func (v *view) hasForeignVideo() bool { return v.Current != nil && !v.isCurrent }
 
 func (v *view) findCommitted(key string) *Object {
-	if index, found := slices.BinarySearchFunc(v.committed.Objects, key, func(object *Object, key string) int { return strings.Compare(object.Key, key) }); found {
-		return v.committed.Objects[index]
+	if key == v.deletedKey {
+		return nil
 	}
-	return nil
+	return v.committed.findObject(key)
 }
 
-// findObject returns nil for an absent key.
-func (v *view) findObject(key string) *Object {
-	if staged := v.Staged[key]; staged == nil || staged.Position <= v.committed.Position {
-		return v.findCommitted(key)
-	} else if !staged.IsDeleted {
+// findChange returns the staged object or deletion that overlays the snapshot, or nil.
+func (v *view) findChange(key string) *Object {
+	if staged := v.Staged[key]; staged != nil && staged.Position > v.committed.Position && !v.isUndone(staged) {
 		return staged
 	}
 	return nil
 }
 
-// listChanges returns the staged objects and deletions that the next commit would apply.
+// isUndone reports whether change is a deletion that an undelete, or a rollback to an earlier version, has followed.
+func (v *view) isUndone(change *Object) bool {
+	precedesCommit := change.VideoOrder <= v.committed.OrderLimit || v.committed.OrderLimit == 0
+	return change.VideoOrder > 0 && (change.VideoOrder <= v.undoneOrder || change.VideoVersion != v.committed.Version && !precedesCommit)
+}
+
+// findObject returns nil for an absent key.
+func (v *view) findObject(key string) *Object {
+	if change := v.findChange(key); change == nil {
+		return v.findCommitted(key)
+	} else if !change.IsDeleted {
+		return change
+	}
+	return nil
+}
+
+// listChanges returns the staged objects, and the deletions that the next commit would apply to the current version.
 func (v *view) listChanges() (changes []*Object) {
-	for key, staged := range v.Staged {
-		if staged.Position > v.committed.Position && (!staged.IsDeleted || v.findCommitted(key) != nil) {
-			changes = append(changes, staged)
+	for key := range v.Staged {
+		if change := v.findChange(key); change != nil && (!change.IsDeleted || v.isCurrent && v.findCommitted(key) != nil) {
+			changes = append(changes, change)
 		}
 	}
 	return changes
@@ -61,8 +93,10 @@ func (v *view) listObjects() []*Object {
 	return objects
 }
 
-func (v *view) isEmpty() bool {
-	isPresent := func(object *Object) bool { return v.findObject(object.Key) != nil }
+func (v *view) isEmpty() bool { return v.isEmptyWithout(nil) }
+
+func (v *view) isEmptyWithout(isExcluded map[string]bool) bool {
+	isPresent := func(object *Object) bool { return !isExcluded[object.Key] && v.findObject(object.Key) != nil }
 	return !slices.ContainsFunc(v.committed.Objects, isPresent) && !slices.ContainsFunc(v.listChanges(), isPresent)
 }
 
@@ -92,78 +126,76 @@ func (v *view) listUploads() (uploads []*Object) {
 
 // getPrecondition requires that the video has not been written since the view. So the commits of a directory have the order of their snapshots.
 func (v *view) getPrecondition() video.Precondition {
-	if v.video == nil {
-		return video.Precondition{IfNoneMatch: "*", IfOrderBelow: v.deletionOrder + 1}
+	if v.Current == nil {
+		return video.Precondition{IfNoneMatch: "*", IfOrderBelow: v.DeletionOrder + 1}
 	}
-	return video.Precondition{IfMatch: v.video.GetPublicVersion().FormatEntityTag(), IfOrderBelow: max(v.deletionOrder, v.video.GetMaxPlacementOrder()) + 1}
+	return video.Precondition{IfMatch: v.Current.GetPublicVersion().FormatEntityTag(), IfOrderBelow: max(v.DeletionOrder, v.Current.GetMaxPlacementOrder()) + 1}
 }
 
-// listUnresolved returns the versions of the later snapshots, whose commits may have succeeded.
-func (v *view) listUnresolved(now time.Time) (versions []video.Version) {
-	for _, candidate := range v.Snapshots[slices.Index(v.Snapshots, v.committed)+1:] {
-		if candidate.isUnresolved(now) {
-			versions = append(versions, candidate.Version)
+// listLaterSnapshots returns those after committed that are released, or those that are not, whose commits may have succeeded.
+func (v *view) listLaterSnapshots(isReleased bool) []*snapshot {
+	later := slices.Clone(v.Snapshots[slices.Index(v.Snapshots, v.committed)+1:])
+	return slices.DeleteFunc(later, func(candidate *snapshot) bool { return candidate.IsReleased != isReleased })
+}
+
+func (s *Store) lookUpVideo(ctx context.Context, d directory) (catalog.VideoLookup, error) {
+	if d.videoID == "" {
+		return catalog.VideoLookup{}, nil
+	}
+	return s.Videos.Catalog.LookUpVideo(ctx, d.videoID)
+}
+
+// isSameLookup reports whether the video has had no commit or delete between x and y.
+func isSameLookup(x, y catalog.VideoLookup) bool {
+	return x.DeletionOrder == y.DeletionOrder && (x.Current == nil) == (y.Current == nil) && (x.Trashed == nil) == (y.Trashed == nil) &&
+		(x.Current == nil || x.Current.Version == y.Current.Version) && !video.IsLaterCommit(y.GetLastOrder(), x.GetLastOrder())
+}
+
+// findLastCommit returns the last of snapshots that has been committed, or nil.
+func (s *Store) findLastCommit(ctx context.Context, d directory, snapshots []*snapshot) (*snapshot, error) {
+	for _, candidate := range slices.Backward(snapshots) {
+		if wasCommitted, err := s.Videos.Catalog.WasCommitted(ctx, video.Reference{ID: d.videoID, Version: candidate.Version}, candidate.OrderLimit); wasCommitted || err != nil {
+			return candidate, err
 		}
 	}
-	return versions
-}
-
-// videoLookup is the state of a directory's video.
-type videoLookup struct {
-	video         *video.Placement // nil without a current version
-	deletionOrder uint64
-}
-
-func (l videoLookup) getVersion() (version video.Version) {
-	if l.video != nil {
-		version = l.video.Version
-	}
-	return version
-}
-
-func (s *Store) lookUpVideo(ctx context.Context, d directory) (lookup videoLookup, err error) {
-	if d.videoID != "" {
-		lookup.video, lookup.deletionOrder, err = s.Videos.Catalog.GetVideoAndDeletion(ctx, d.videoID)
-	}
-	return lookup, err
-}
-
-// findLastCommit returns the last of versions that has been committed, or the zero version.
-func (s *Store) findLastCommit(ctx context.Context, d directory, versions []video.Version) (video.Version, error) {
-	for _, version := range slices.Backward(versions) {
-		if wasCommitted, err := s.Videos.Catalog.WasCommitted(ctx, video.Reference{ID: d.videoID, Version: version}); wasCommitted || err != nil {
-			return version, err
-		}
-	}
-	return video.Version{}, nil
+	return nil, nil
 }
 
 // readView returns the result of read for a view that includes every acknowledged write. read may run repeatedly, and must not retain the state.
-//
-// The video and the log are read separately, so a log that shows another commit than the video needs a second lookup.
 func readView[T any](ctx context.Context, s *Store, d directory, read func(*view) T) (result T, err error) {
+	err = versions.RepeatAfterRemoval(func() error { return s.visitView(ctx, d, func(v *view) { result = read(v) }) })
+	return result, err
+}
+
+// visitView reads the video and the log separately, so a log that shows another commit than the video needs a second lookup.
+func (s *Store) visitView(ctx context.Context, d directory, visit func(*view)) error {
 	lookup, err := s.lookUpVideo(ctx, d)
 	for err == nil {
-		var lacksSnapshot bool
-		var unresolved []video.Version
-		var lastCommit video.Version
-		if err = s.readLog(ctx, d.getLogID(), func(current *state) {
+		var showsOtherCommit bool
+		var unresolved []*snapshot
+		var lastCommit *snapshot
+		if err = s.readLog(ctx, d.getLogID(), func(current *state) error {
+			if err := s.loadArchive(ctx, d, current, newView(current, lookup).committed); err != nil {
+				return err
+			}
 			v := newView(current, lookup)
-			result, lacksSnapshot, unresolved = read(v), !v.isCommitted() && len(v.Snapshots) > 0, v.listUnresolved(s.getTime())
+			visit(v)
+			showsOtherCommit, unresolved = !v.isCurrent && len(v.Snapshots) > 0 || len(v.listLaterSnapshots(true)) > 0, v.listLaterSnapshots(false)
+			return nil
 		}); err == nil {
 			lastCommit, err = s.findLastCommit(ctx, d, unresolved)
 		}
-		hasLaterCommit, previous := lastCommit != video.Version{}, lookup
-		if err != nil || !lacksSnapshot && !hasLaterCommit {
+		previous := lookup
+		if err != nil || !showsOtherCommit && lastCommit == nil {
 			break
-		} else if lookup, err = s.lookUpVideo(ctx, d); err != nil || lookup.getVersion() != previous.getVersion() || lookup.deletionOrder != previous.deletionOrder {
+		} else if lookup, err = s.lookUpVideo(ctx, d); err != nil || !isSameLookup(previous, lookup) {
 			continue
-		} else if !hasLaterCommit {
+		} else if lastCommit == nil {
 			break
 		}
 		// The version was deleted or replaced before its release, which must not show its objects as staged again.
-		err = s.appendToLog(d, nil, operation{Kind: releaseSnapshot, Version: lastCommit})
+		err = s.appendRemoval(d, operation{Kind: releaseSnapshot, Version: lastCommit.Version})
 		s.scheduleCompaction(d)
 	}
-	return result, err
+	return err
 }

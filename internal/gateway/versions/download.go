@@ -22,6 +22,11 @@ func (t *Table) OpenForDownload(ctx context.Context, placement *video.Placement)
 		version.updatePlacement(placement)
 		return version, nil
 	}
+	return t.OpenUnshared(ctx, placement)
+}
+
+// OpenUnshared is OpenForDownload for a placement that no viewer's stream may use, such as one from the trash.
+func (t *Table) OpenUnshared(ctx context.Context, placement *video.Placement) (*Version, error) {
 	ctx, cancel := context.WithTimeout(ctx, downloadReadTimeout)
 	defer cancel()
 	return t.readVersion(ctx, placement, fetch.Priority{Background: true, Download: true})

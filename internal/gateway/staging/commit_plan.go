@@ -1,0 +1,128 @@
+package staging
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+)
+
+// commitPlan is one attempt of a commit, derived from one view.
+type commitPlan struct {
+	// refusal, unless nil, ends the commit.
+	refusal error
+	upload  ingest.Request
+	// next has the objects with their present extents.
+	next *snapshot
+	// unchanged is the current version if it has the objects and the entry of next. foreignVideo is that version if it has no keys here.
+	unchanged, foreignVideo *video.Placement
+	// trashed is the snapshot from the trash whose remaining objects next includes, or nil.
+	trashed *snapshot
+	// checkWithdrawal returns an error if a later view forbids the commit of the logged snapshot.
+	checkWithdrawal func(v *view, prepared *snapshot) error
+}
+
+func (v *view) newCommitPlan(d directory, next *snapshot) *commitPlan {
+	plan := &commitPlan{upload: ingest.Request{ID: d.videoID, Precondition: v.getPrecondition()}, next: next}
+	if next.OrderLimit = plan.upload.Precondition.IfOrderBelow; v.hasForeignVideo() {
+		plan.foreignVideo = v.Current
+	}
+	return plan
+}
+
+func (v *view) planFileCommit(d directory, object *Object) *commitPlan {
+	plan := v.newCommitPlan(d, &snapshot{Objects: []*Object{object}, EntryKeys: []string{object.Key}})
+	plan.checkWithdrawal = func(v *view, _ *snapshot) error {
+		if object.UploadID != "" && v.findUpload(object.Key, object.UploadID) == nil {
+			return fmt.Errorf("%w: multipart upload %s has ended during its completion", video.ErrPreconditionFailed, object.UploadID)
+		}
+		return nil
+	}
+	return plan
+}
+
+func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline commitBaseline) *commitPlan {
+	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: v.listObjects(), Entry: v.selectEntry(d, request.Entry)})
+	plan.upload.EntryPath, plan.upload.PublicPatterns, plan.upload.KeepsPublicPatterns = plan.next.Entry, request.Public, len(request.Public) == 0
+	hasChanges := len(v.listChanges()) > 0
+	switch {
+	case baseline.isWithdrawn(v):
+		plan.refusal = newWithdrawalProblem(d)
+	case len(plan.next.Objects) == 0:
+		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no object under %q", d.bucket, d.root)
+	case v.isTrashed() && !hasChanges:
+		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no new object under %q, whose video is in the trash: undelete it, or write its entry again", d.bucket, d.root)
+	case v.isTrashed():
+		plan.trashed = v.committed
+	case v.isCurrent && !hasChanges && plan.next.Entry == v.committed.Entry:
+		plan.unchanged = v.Current
+	}
+	plan.checkWithdrawal = func(v *view, prepared *snapshot) error {
+		// An empty log is erased, and the next one starts later.
+		if baseline.isWithdrawn(v) || max(v.Start, v.DiscardedAt) > prepared.Position || v.lacksAnyKey(prepared.EntryKeys) || v.isEmpty() {
+			return newWithdrawalProblem(d)
+		}
+		return nil
+	}
+	return plan
+}
+
+// selectEntry returns requested, or else the entry of the directory's last commit while its object exists.
+func (v *view) selectEntry(d directory, requested string) string {
+	if requested != "" {
+		return path.Clean(requested)
+	}
+	previous := v.committed
+	if released := v.listLaterSnapshots(true); !v.isCurrent && !v.isTrashed() && len(released) > 0 {
+		previous = released[len(released)-1]
+	}
+	if v.findObject(d.root+previous.Entry) == nil {
+		return ""
+	}
+	return previous.Entry
+}
+
+// checkEntryKeys refuses to publish a deleted video through one of its remaining playlists.
+func (p *commitPlan) checkEntryKeys(d directory, entryKeys []string) error {
+	isNew := func(key string) bool { return p.next.findObject(key) != p.trashed.findObject(key) }
+	if p.trashed == nil || len(entryKeys) == 0 || slices.ContainsFunc(entryKeys, isNew) {
+		return nil
+	}
+	return api.NewProblem(http.StatusConflict, "video %q is in the trash, and %q is one of its remaining objects: undelete the video, or write its entry again", d.videoID, entryKeys[0])
+}
+
+func newWithdrawalProblem(d directory) error {
+	return api.NewProblem(http.StatusConflict, "video %q or its objects under %q were deleted or discarded during their commit, which has changed nothing", d.videoID, d.root)
+}
+
+// commitBaseline is a directory at the arrival of a commit. No attempt of that commit may follow a later takedown.
+type commitBaseline struct {
+	deletionOrder uint64
+	position      position
+	hasObjects    bool
+	playlistKeys  []string
+}
+
+func (v *view) newCommitBaseline() commitBaseline {
+	baseline := commitBaseline{deletionOrder: v.DeletionOrder, position: v.Position}
+	for _, object := range v.listObjects() {
+		baseline.hasObjects = true
+		if extension := strings.ToLower(path.Ext(object.Key)); extension == ".m3u8" || extension == ".mpd" {
+			baseline.playlistKeys = append(baseline.playlistKeys, object.Key)
+		}
+	}
+	return baseline
+}
+
+func (b commitBaseline) isWithdrawn(v *view) bool {
+	return v.DeletionOrder != b.deletionOrder || b.hasObjects && (max(v.Start, v.DiscardedAt) > b.position || v.lacksAnyKey(b.playlistKeys) || v.isEmpty())
+}
+
+func (v *view) lacksAnyKey(keys []string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool { return v.findObject(key) == nil })
+}

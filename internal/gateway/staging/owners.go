@@ -1,0 +1,55 @@
+package staging
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// findOwner returns the directory other than d whose log has the snapshot of a version of d's video, or nil.
+// Each rule of each bucket maps one directory to a video ID.
+func (s *Store) findOwner(ctx context.Context, d directory, version video.Version) (*directory, error) {
+	buckets, err := s.ListBuckets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var owner atomic.Pointer[directory]
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, bucket := range buckets {
+		for _, rule := range bucket.GetRules() {
+			other := findDirectory(&bucket, strings.Replace(rule, idPlaceholder, d.videoID, 1))
+			if other.videoID != d.videoID || other == d {
+				continue
+			}
+			group.Go(func() error {
+				return s.readLog(ctx, other.getLogID(), func(current *state) error {
+					if current.findSnapshot(version) >= 0 {
+						owner.Store(&other)
+					}
+					return nil
+				})
+			})
+		}
+	}
+	err = group.Wait()
+	return owner.Load(), err
+}
+
+// checkOwner refuses a commit of d that would remove the keys of another directory. current may be nil.
+func (s *Store) checkOwner(ctx context.Context, d directory, current *video.Placement) error {
+	if current == nil {
+		return nil
+	}
+	owner, err := s.findOwner(ctx, d, current.Version)
+	if err == nil && owner != nil {
+		return api.NewProblem(http.StatusConflict, "video %q belongs to s3://%s/%s, so s3://%s/%s cannot replace it: use another name, or delete that video first", d.videoID, owner.bucket, owner.root, d.bucket, d.root)
+	}
+	return err
+}
