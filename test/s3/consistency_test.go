@@ -139,7 +139,7 @@ func (h *harness) testCommitOverTrash(t *testing.T) {
 func (h *harness) testWithdrawnCommit(t *testing.T) {
 	const prefix = "vod/withdrawn/"
 	h.putObjects(t, buildPackage(prefix, 1))
-	finishPut := h.beginPut(t, "/media/"+prefix+"slow")
+	finishPut := h.beginSlowPut(t, "/media/"+prefix+"slow")
 	result := make(chan error, 1)
 	go func() { result <- putObject(t, h.endpoints[0], prefix+"_COMMIT", nil) }()
 	time.Sleep(arrivalDelay)
@@ -173,7 +173,7 @@ func (h *harness) testPutAndDeleteBucket(t *testing.T) {
 	for _, key := range []string{"prefix/a", "unmatched", "raced.mp4"} {
 		name := "raced-" + key[:5]
 		require.NoError(t, h.endpoints[0].MakeBucket(t.Context(), name, minio.MakeBucketOptions{}))
-		finishPut := h.beginPut(t, "/"+name+"/"+key)
+		finishPut := h.beginSlowPut(t, "/"+name+"/"+key)
 		startedAt := time.Now()
 		require.NoError(t, h.endpoints[1].RemoveBucket(t.Context(), name))
 		duration := time.Since(startedAt)
@@ -234,8 +234,8 @@ func (h *harness) testQuotaOfLiveObjects(t *testing.T) {
 // arrivalDelay lets a request reach its handler.
 const arrivalDelay = 2 * time.Second
 
-// beginPut sends gateway 0 a playable file without the end of its body. finish returns the status.
-func (h *harness) beginPut(t *testing.T, path string) (finish func() int) {
+// beginSlowPut sends gateway 0 a playable file without the end of its body. finish returns the status.
+func (h *harness) beginSlowPut(t *testing.T, path string) (finish func() int) {
 	reader, writer := io.Pipe()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, h.S3Endpoints[0]+path, io.MultiReader(bytes.NewReader(buildArchive(t)), reader))
 	require.NoError(t, err)
