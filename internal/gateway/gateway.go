@@ -89,20 +89,21 @@ const maxLifetime = 1_500_000 * time.Hour
 const clockSkewAllowance = time.Minute
 
 type gateway struct {
-	config    Config
-	node      *node.Node
-	catalog   *catalog.Catalog
-	clock     *clustertime.Clock
-	pauses    pause.Clock
-	reader    *fetch.Reader
-	versions  *versions.Table
-	metrics   *metrics
-	playback  *playback.Server
-	forwarder *forwarding.Forwarder
-	videos    *service.Service
-	rest      *restapi.Server
-	responder *httpio.Responder
-	badCopies badCopyQueue
+	config     Config
+	node       *node.Node
+	catalog    *catalog.Catalog
+	clock      *clustertime.Clock
+	pauses     pause.Clock
+	spoolHangs spool.HangDetector
+	reader     *fetch.Reader
+	versions   *versions.Table
+	metrics    *metrics
+	playback   *playback.Server
+	forwarder  *forwarding.Forwarder
+	videos     *service.Service
+	rest       *restapi.Server
+	responder  *httpio.Responder
+	badCopies  badCopyQueue
 
 	secrets        *secrets.Store
 	registry       *membership.Table
@@ -213,6 +214,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		config:         config,
 		node:           process,
 		catalog:        store,
+		spoolHangs:     spool.HangDetector{Directory: config.SpoolDir},
 		pauses:         pause.Clock{MaxTickGap: restapi.MinRequestPause},
 		registry:       membership.NewTable(),
 		secrets:        &secrets.Store{Credentials: process.Credentials, Logger: process.Logger, TLSCertificate: config.TLSCertificate, TLSKey: config.TLSKey},

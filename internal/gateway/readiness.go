@@ -19,7 +19,7 @@ import (
 
 const maxConnectTime = 30 * time.Second
 
-// connectNodes makes the gateway ready once it has connected to the storage nodes, and then follows its faults until ctx ends.
+// connectNodes makes the gateway ready once it has connected to the storage nodes and knows the cluster's time, and then follows its faults until ctx ends.
 func (g *gateway) connectNodes(ctx context.Context) {
 	select {
 	case <-g.registry.Loaded():
@@ -30,6 +30,10 @@ func (g *gateway) connectNodes(ctx context.Context) {
 	connectContext, cancel := context.WithTimeout(ctx, maxConnectTime)
 	defer cancel()
 	g.reader.ConnectNodes(connectContext)
+	if !g.clock.WaitUntilSynchronized(ctx) { // Periods and expiries depend on it.
+		return
+	}
+	go g.spoolHangs.Run(ctx)
 	g.node.Ready.Store(true)
 	close(g.nodesConnected)
 	g.node.Logger.Info("gateway is ready", "connect_seconds", time.Since(startedAt).Seconds())
@@ -63,10 +67,10 @@ func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Reques
 func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.Monitor {
 	const probeProcedure control.Procedure[readiness.ProbeRequest, readiness.Condition] = "/vodstore.v1.Gateway/ProbeCondition"
 	gauge := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
-		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata, isolated or cpu.",
+		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata, spool, isolated or cpu.",
 	}, []string{"fault"})
 	setGauge := func(current readiness.Fault) {
-		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultIsolated, readiness.FaultCPU} {
+		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultSpool, readiness.FaultIsolated, readiness.FaultCPU} {
 			if series := gauge.WithLabelValues(string(fault)); fault == current {
 				series.Set(1)
 			} else {
@@ -79,6 +83,7 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 		Name:        g.node.Name,
 		ListNodes:   func() []cluster.Node { return g.registry.Load().Nodes },
 		HasMetadata: g.versions.Takedowns.IsCatalogReachable,
+		IsSpoolHung: g.spoolHangs.IsHung,
 		PingStorage: func(ctx context.Context, id video.NodeID) error {
 			_, err := control.Ping.Query(ctx, g.reader.Query, id, &control.Empty{})
 			if errors.Is(err, transport.ErrQueryUnsupported) && !g.reader.GetServerState(id).Suspected {

@@ -56,7 +56,8 @@ func (g *gateway) waitForCompleteCatalog(ctx context.Context) {
 func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		path := request.URL.Path
-		isEarly := !g.wasCatalogComplete.Load() && (playback.IsAuthorization(path) || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos"))
+		isOfVideo := playback.IsAuthorization(path) || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos")
+		isEarly := isOfVideo && !g.wasCatalogComplete.Load()
 		if isEarly || strings.HasPrefix(path, tus.BasePath) {
 			ctx, cancel := context.WithTimeout(request.Context(), adminapi.RebuildCheckTimeout)
 			err := g.registry.WaitUntilLoaded(ctx)
@@ -72,6 +73,12 @@ func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 				g.responder.WriteError(writer, request, err)
 				return
 			}
+		}
+		// Reads check periods and expiries, and sign links.
+		if isOfVideo && !g.clock.IsSynchronized() && !g.waitForClock(request.Context()) {
+			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			g.responder.WriteError(writer, request, api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached too few nodes to check its clock"))
+			return
 		}
 		next.ServeHTTP(writer, request)
 	})

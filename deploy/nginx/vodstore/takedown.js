@@ -16,19 +16,28 @@ const authorizationTimeoutMs = 1500, streamReadTimeoutMs = 8000, linkReadTimeout
 
 const fileLinkPattern = /^\/play\/[^/]+\/file\/([\w-]{44})[./]/;
 
-// limitLinkLifetime keeps a file link from being cached beyond its expiry. A hit has the max-age of the time when it was stored.
-function limitLinkLifetime(request) {
-    const match = fileLinkPattern.exec(request.uri), cacheControl = match && request.headersOut['Cache-Control'];
-    if (cacheControl) {
-        const token = Buffer.from(match[1], 'base64url');
-        const remainingSeconds = Math.max(Math.floor(token.readUInt32BE(1) * 2 ** 32 + token.readUInt32BE(5) - Date.now() / 1000), 0);
+// getEndTime returns when a file link expires or a stream's period ends, in Unix seconds, or 0.
+function getEndTime(request) {
+    const match = fileLinkPattern.exec(request.uri);
+    if (!match) {
+        return Number(request.variables.vodstore_period_end || 0) / 1000;
+    }
+    const token = Buffer.from(match[1], 'base64url');
+    return token.readUInt32BE(1) * 2 ** 32 + token.readUInt32BE(5);
+}
+
+// limitLifetime keeps a response from being cached beyond getEndTime. A hit has the max-age of the time when it was stored.
+function limitLifetime(request) {
+    const endTime = getEndTime(request), cacheControl = request.headersOut['Cache-Control'];
+    if (endTime && cacheControl) {
+        const remainingSeconds = Math.max(Math.floor(endTime - Date.now() / 1000), 0);
         request.headersOut['Cache-Control'] = cacheControl.replace(/\d+/g, seconds => Math.min(seconds, remainingSeconds));
     }
 }
 
 // startWatch is the header filter of the cached locations.
 function startWatch(request) {
-    limitLinkLifetime(request);
+    limitLifetime(request);
     const length = Number(request.headersOut['Content-Length']), cacheStatus = request.variables.upstream_cache_status;
     if (request.method === 'GET' && request.status < 300 && length >= minWatchedBytes && cacheStatus &&
         (cacheStatus === 'HIT' || !request.variables.vodstore_is_large)) {

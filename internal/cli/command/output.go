@@ -15,10 +15,11 @@ import (
 // Table aligns rows of cells.
 type Table struct{ writer *tabwriter.Writer }
 
+// AddRow prints one line, whatever the cells contain.
 func (t Table) AddRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		texts[index] = EscapeControls(fmt.Sprint(cell))
+		texts[index] = strings.ReplaceAll(EscapeControls(fmt.Sprint(cell)), "\n", string(unicode.ReplacementChar))
 	}
 	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
 }

@@ -37,7 +37,7 @@ type Pool struct {
 	transitBytes                  int64
 	transitWaiterCount            atomic.Int64
 	readAheadSlots                *semaphore.Weighted
-	directory                     spool.Directory
+	spiller                       spool.Spiller
 	quota                         *spool.Quota
 }
 
@@ -45,7 +45,7 @@ type Pool struct {
 func NewPool(memoryBytes int64, directory spool.Directory, quota *spool.Quota) *Pool {
 	return &Pool{
 		retainedMemory: semaphore.NewWeighted(memoryBytes / 2), transitMemory: semaphore.NewWeighted(memoryBytes / 2), transitBytes: memoryBytes / 2,
-		readAheadSlots: semaphore.NewWeighted(maxReadAheadReads), directory: directory, quota: quota,
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadReads), spiller: spool.Spiller{Directory: directory}, quota: quota,
 	}
 }
 
@@ -55,7 +55,7 @@ type object struct {
 	size          int64
 	loaded        chan struct{}
 	memory        *buffer.Buffer
-	file          *os.File
+	file          *spool.SpillFile
 	err           error
 	// unreserve returns the object's memory or spool quota.
 	unreserve func()
@@ -164,12 +164,12 @@ func (p *Pool) evictOnDemand(ctx context.Context, o *object) {
 
 // spill moves o to a file. If the spool fails, o stays in memory and keeps its reservation.
 func (p *Pool) spill(o *object) {
-	file, err := p.directory.CreateFile()
+	file, err := p.spiller.CreateFile()
 	if err != nil {
 		return
 	}
-	releaseQuota := p.quota.Reserve(o.size, func() { go file.Close() })
-	if _, err := file.Write(o.memory.Bytes()); err != nil {
+	releaseQuota := p.quota.Reserve(o.size, file.Close)
+	if file.Append(o.memory.Bytes()) != nil {
 		file.Close()
 		releaseQuota()
 		return

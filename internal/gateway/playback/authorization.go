@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
@@ -72,7 +73,11 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 	}
-	check := func() error { return s.checkResource(ctx, claims, resourcePath) }
+	var period video.Period
+	check := func() (err error) {
+		period, err = s.checkResource(ctx, claims, resourcePath)
+		return err
+	}
 	if version != nil && !s.files.mayBeHidden(version, resourcePath) {
 		err = check()
 	} else {
@@ -86,13 +91,14 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	if err == nil {
+		setPeriodEnd(writer.Header(), period)
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
 }
 
 // checkResource fails for a removed or unavailable version, and for a hidden file, which a proxy may have cached while it was public.
-func (s *Server) checkResource(ctx context.Context, claims signing.Claims, resourcePath string) error {
+func (s *Server) checkResource(ctx context.Context, claims signing.Claims, resourcePath string) (video.Period, error) {
 	version, err := s.Versions.OpenReference(ctx, claims.Reference, time.Now())
 	if err == nil {
 		err = s.Versions.CheckEvidence(ctx, version, maxAuthorizationEvidenceAge)
@@ -100,9 +106,11 @@ func (s *Server) checkResource(ctx context.Context, claims signing.Claims, resou
 	if err == nil {
 		err = s.checkOpenVersion(ctx, claims, version)
 	}
-	if err != nil || version.Layout.Manifest.Package == nil {
-		return err
+	if err == nil && version.Layout.Manifest.Package != nil {
+		_, err = s.files.resolve(ctx, version, resourcePath)
 	}
-	_, err = s.files.resolve(ctx, version, resourcePath)
-	return err
+	if err != nil {
+		return video.Period{}, err
+	}
+	return version.GetPlacement().Availability.Period, nil
 }

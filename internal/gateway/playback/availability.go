@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -14,6 +15,8 @@ import (
 
 const (
 	immutableLifetime = 24 * time.Hour
+	// periodEndHeader tells a relaying gateway or a caching proxy when the video's period ends, in Unix milliseconds.
+	periodEndHeader = "Vodstore-Period-End"
 	// availabilityLookupTimeout bounds the delay of a refusal without metadata. It is within half of authorizationTimeout.
 	availabilityLookupTimeout = 500 * time.Millisecond
 )
@@ -71,4 +74,18 @@ func (s *Server) formatStreamCacheControl(claims signing.Claims, period video.Pe
 	}
 	lifetime := min(period.Until.Sub(s.Catalog.Now()), immutableLifetime)
 	return []string{fmt.Sprintf("public, max-age=%d, immutable", max(0, lifetime/time.Second))}
+}
+
+func setPeriodEnd(header http.Header, period video.Period) {
+	if !period.Until.IsZero() {
+		header.Set(periodEndHeader, strconv.FormatInt(period.Until.UnixMilli(), 10))
+	}
+}
+
+// applyRelayedPeriod takes the end of the period from the owner's response, because a relaying gateway has read no record.
+func (g *grant) applyRelayedPeriod(header http.Header) {
+	if milliseconds, err := strconv.ParseInt(header.Get(periodEndHeader), 10, 64); err == nil {
+		g.lease.Availability.Until = time.UnixMilli(milliseconds)
+		header.Del(periodEndHeader)
+	}
 }

@@ -46,6 +46,7 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForw
 	guard := access.newGuard(writer)
 	defer guard.Finish(&err)
 	if paced != nil {
+		guard.OnStart = func() { access.applyRelayedPeriod(guard.Header()) }
 		defer paced.Finish(request.Context()) // It runs first, so that guard can end the hold.
 	}
 	if !isForwarded && request.Header.Get("Prefer") == excessSlotPreference && !IsDirectLink(request.URL.Path) {
@@ -104,6 +105,9 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 		return nil, err
 	}
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, s.formatStreamCacheControl(claims, version.GetPlacement().Availability.Period)
+	if isForwarded {
+		setPeriodEnd(header, version.GetPlacement().Availability.Period)
+	}
 	if version.Layout.Manifest.Package != nil {
 		// A package may contain any file, and shares its origin with the console.
 		header["X-Content-Type-Options"], header["Content-Security-Policy"] = noSniff, sandboxDocument

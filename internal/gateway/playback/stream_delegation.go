@@ -57,7 +57,7 @@ func (s *streamRequest) selectDelegate(slice manifest.Slice, hasAudio bool) *for
 func (s *streamRequest) delegatePairedSlice(delegate *forwarding.Delegate, slice manifest.Slice, audio segmentcache.Key) error {
 	s.isPaired = true
 	hasDelegated := false
-	entry, _, err := s.server.Cache.Get(s.request.Context(), audio, s.timing.Deadline, segmentcache.WithoutSharedErrors(func() (*buffer.Buffer, error) {
+	entry, _, err := s.server.Cache.GetRemote(s.request.Context(), audio, s.timing.Deadline, segmentcache.WithoutSharedErrors(func() (*buffer.Buffer, error) {
 		hasDelegated = true
 		returned, err := s.delegateSlice(delegate, slice, audio)
 		return buffer.Copy(returned), err

@@ -66,6 +66,8 @@ func (m *Monitor) compareWithPeers(ctx context.Context, own Condition, storage [
 		return ""
 	case !own.HasStorage:
 		return FaultStorage
+	case own.IsSpoolHung:
+		return FaultSpool
 	}
 	return FaultMetadata
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
 // shortDeadlineWriter makes each write deadline 100 times shorter.
@@ -82,7 +83,7 @@ func (w blockedWriter) Write([]byte) (int, error) {
 
 func TestAbortReleasesAStreamWhoseConnectionIsBlocked(t *testing.T) {
 	sender := newTestSender(t)
-	sender.directory += "/missing"
+	sender.spiller.Directory = spool.Directory(t.TempDir() + "/missing")
 	sender.limits, sender.unspilledQuota.MaxBytes = Limits{}, 1
 	entry, _, err := segmentcache.New(0, 1<<20).Get(t.Context(), segmentcache.Key{}, time.Now(), newConstantRead(make([]byte, 100)))
 	require.NoError(t, err)

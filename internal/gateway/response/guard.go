@@ -14,6 +14,8 @@ const accessCheckInterval = time.Second
 // Guard is a ResponseWriter that ends its response once the client's access is revoked, even within a blocked write.
 type Guard struct {
 	http.ResponseWriter
+	// OnStart, unless nil, is called before the first check, when the headers are final.
+	OnStart     func()
 	request     *http.Request
 	checkAccess func() error
 	grantedAt   time.Time
@@ -75,6 +77,9 @@ func (g *Guard) startResponse() error {
 		return g.refusal
 	}
 	g.hasStarted = true
+	if g.OnStart != nil {
+		g.OnStart()
+	}
 	delay := accessCheckInterval - time.Since(g.grantedAt)
 	if g.stopWaitTimer() {
 		g.refusal = g.timeoutErr

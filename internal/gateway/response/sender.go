@@ -19,8 +19,8 @@ type Limits struct {
 
 // Sender is the state that all responses of a gateway share.
 type Sender struct {
-	limits    Limits
-	directory spool.Directory
+	limits  Limits
+	spiller spool.Spiller
 	// The quotas bound what slow viewers hold in the spool and, while that fails, in memory.
 	spillQuota     *spool.Quota
 	unspilledQuota spool.Quota
@@ -35,7 +35,7 @@ type Sender struct {
 // NewSender returns a Sender that spills to directory, within quota.
 func NewSender(limits Limits, directory spool.Directory, quota *spool.Quota, metrics prometheus.Registerer) *Sender {
 	return &Sender{
-		limits: limits, directory: directory, spillQuota: quota, unspilledQuota: spool.Quota{MaxBytes: limits.MemoryBytes},
+		limits: limits, spiller: spool.Spiller{Directory: directory}, spillQuota: quota, unspilledQuota: spool.Quota{MaxBytes: limits.MemoryBytes},
 		spilledResponses: promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "spilled_responses_total", Help: "Responses sent from the spool directory to bound memory."}),
 	}
 }

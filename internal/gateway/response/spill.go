@@ -32,7 +32,7 @@ func (b *Body) endReservations() {
 // transmission bounds what one response holds while it waits for its viewer.
 type transmission struct {
 	body *Body
-	file *os.File // the unsent bytes; nil until the response spills
+	file *spool.SpillFile // the unsent bytes; nil until the response spills
 	// abort fails the response's writes. The quotas call it for the oldest responses.
 	abort        func()
 	releaseQuota func()
@@ -48,8 +48,8 @@ func (t *transmission) openSpillFile() {
 		return
 	}
 	var err error
-	if t.file, err = sender.directory.CreateFile(); err != nil {
-		t.reserve(&sender.unspilledQuota) // A full spool disk must not fail playback.
+	if t.file, err = sender.spiller.CreateFile(); err != nil {
+		t.reserve(&sender.unspilledQuota) // A full or hung spool disk must not fail playback.
 		return
 	}
 	sender.spilledResponses.Inc()
@@ -127,7 +127,7 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 		s.openSpillFile()
 	}
 	if s.file != nil {
-		if _, err := (*net.Buffers)(&pieces).WriteTo(s.file); err == nil {
+		if s.file.Append(pieces...) == nil {
 			return nil
 		}
 		s.reserve(&s.body.sender.unspilledQuota)
@@ -158,9 +158,6 @@ func (s *spillingSink) sendFile() error {
 		return nil
 	}
 	defer s.closeFile()
-	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	_, err := s.connection.ReadFrom(s.file)
+	_, err := s.connection.ReadFrom(s.file.NewReader())
 	return err
 }

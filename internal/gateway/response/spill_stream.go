@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +24,7 @@ type spillingReader struct {
 	mutex        sync.Mutex
 	transmission // its body is nil once closed, because the owner reuses it
 	unread       net.Buffers
+	spilled      io.Reader // replaces unread while file is open
 }
 
 // transmitOnStream writes an HTTP/2 response and releases the body. A write keeps its argument for
@@ -73,7 +73,7 @@ func (r *spillingReader) Read(destination []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.file != nil {
-		return r.file.Read(destination)
+		return r.spilled.Read(destination)
 	}
 	return r.unread.Read(destination)
 }
@@ -87,17 +87,12 @@ func (r *spillingReader) spill() {
 	if r.openSpillFile(); r.file == nil {
 		return
 	}
-	pieces := slices.Clone(r.unread)
-	_, err := pieces.WriteTo(r.file)
-	if err == nil {
-		_, err = r.file.Seek(0, io.SeekStart)
-	}
-	if err != nil {
+	if r.file.Append(r.unread...) != nil {
 		r.closeFile()
 		r.reserve(&r.body.sender.unspilledQuota)
 		return
 	}
-	r.unread = nil
+	r.unread, r.spilled = nil, r.file.NewReader()
 	r.body.Release()
 }
 

@@ -72,7 +72,7 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 					t.Parallel()
 					sender := newTestSender(t)
 					if !hasSpool {
-						sender.directory += "/missing"
+						sender.spiller.Directory = spool.Directory(t.TempDir() + "/missing")
 					}
 					sender.sendingBytes.Store(otherBytes)
 					server, _ := startObjectServer(t, sender, object, protocol)
@@ -105,7 +105,7 @@ func TestOldestStalledViewerIsAbortedBeyondTheQuota(t *testing.T) {
 	for _, protocol := range []string{"http", "h2"} {
 		for _, suffix := range []spool.Directory{"", "/missing"} {
 			sender := newTestSender(t)
-			sender.directory += suffix
+			sender.spiller.Directory = spool.Directory(t.TempDir()) + suffix
 			sender.spillQuota.MaxBytes, sender.unspilledQuota.MaxBytes = 2*int64(len(object)), 2*int64(len(object))
 			sender.sendingBytes.Store(testLimits.MemoryBytes)
 			server, finished := startObjectServer(t, sender, object, protocol)

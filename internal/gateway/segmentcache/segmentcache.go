@@ -63,6 +63,7 @@ const (
 
 type flight struct {
 	deadline    time.Time
+	isRemote    bool  // Another gateway reads the object.
 	waiterCount int32 // guarded by Cache.mutex
 	finished    bool  // guarded by Cache.mutex
 	done        chan struct{}
@@ -90,6 +91,15 @@ func New(maxBytes, readingBytes int64) *Cache {
 // deadline is in progress. read should stop when ctx ends; the requests that shared it then
 // start another.
 func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadFunc) (*Entry, Outcome, error) {
+	return c.getEntry(ctx, key, deadline, read, false)
+}
+
+// GetRemote is Get for a read that waits for another gateway's budget. It takes from this one only afterwards, or the two could deadlock.
+func (c *Cache) GetRemote(ctx context.Context, key Key, deadline time.Time, read ReadFunc) (*Entry, Outcome, error) {
+	return c.getEntry(ctx, key, deadline, read, true)
+}
+
+func (c *Cache) getEntry(ctx context.Context, key Key, deadline time.Time, read ReadFunc, isRemote bool) (*Entry, Outcome, error) {
 	c.mutex.Lock()
 	if entry := c.retain(key); entry != nil {
 		c.mutex.Unlock()
@@ -100,7 +110,7 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 		c.mutex.Unlock()
 		entry, err := c.wait(ctx, shared)
 		if _, isUnshared := errors.AsType[unsharedError](err); isUnshared || errors.Is(err, errAbandoned) {
-			return c.Get(ctx, key, deadline, read)
+			return c.getEntry(ctx, key, deadline, read, isRemote)
 		}
 		return entry, Coalesced, err
 	}
@@ -108,7 +118,7 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 		c.mutex.Unlock()
 		return nil, Miss, nil
 	}
-	own := &flight{deadline: deadline, done: make(chan struct{})}
+	own := &flight{deadline: deadline, isRemote: isRemote, done: make(chan struct{})}
 	c.flights[key] = own
 	c.mutex.Unlock()
 	if c.run(ctx, key, own, read); errors.Is(own.err, errAbandoned) {
@@ -142,8 +152,19 @@ func (c *Cache) readEntry(ctx context.Context, key Key, deadline time.Time, read
 	return entry, nil
 }
 
+func (c *Cache) readFlight(ctx context.Context, key Key, own *flight, read ReadFunc) (*Entry, error) {
+	if !own.isRemote {
+		return c.readEntry(ctx, key, own.deadline, read)
+	}
+	object, err := read()
+	if err != nil {
+		return nil, err
+	}
+	return c.readEntry(ctx, key, ImmediateDeadline, func() (*buffer.Buffer, error) { return object, nil })
+}
+
 func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
-	entry, err := c.readEntry(ctx, key, own.deadline, read)
+	entry, err := c.readFlight(ctx, key, own, read)
 	if err != nil && ctx.Err() != nil {
 		err = errAbandoned
 	}

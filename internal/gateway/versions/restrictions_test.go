@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -75,4 +76,34 @@ func TestStreamsAndLeasesFollowTheTrashAndTheAvailability(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRequestThatJoinsASlowOpenSeesALaterDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, record := memoryetcd.Start(t, 1).Connect(), catalogtest.NewRecord("pilot", 1)
+		store.SetFormatLevel(cluster.FormatLevel)
+		store.SetTrashRetention(time.Hour)
+		require.NoError(t, catalogtest.Commit(t.Context(), store, record))
+		table := NewTable(store, nil, 1<<20, nil)
+		go table.Takedowns.Run(t.Context())
+		time.Sleep(2 * time.Second)
+		version := &Version{table: table, lookedUpAt: time.Now()}
+		placement, err := store.GetVersion(t.Context(), record.Reference())
+		require.NoError(t, err)
+		version.placement.Store(placement)
+		go func() {
+			_, _ = table.versions.Get(t.Context(), record.Version, otter.LoaderFunc[video.Version, *Version](func(context.Context, video.Version) (*Version, error) {
+				time.Sleep(14 * time.Second)
+				return version, nil
+			}))
+		}()
+		require.NoError(t, store.DeleteVideo(t.Context(), "pilot"))
+		time.Sleep(13 * time.Second)
+		joined := make(chan error)
+		go func() {
+			_, err := table.OpenReference(t.Context(), record.Reference(), time.Now())
+			joined <- err
+		}()
+		require.ErrorIs(t, <-joined, kv.ErrNotFound)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
@@ -25,6 +26,9 @@ func (t *Table) openUnopened(ctx context.Context, reference video.Reference, now
 			}
 			return placement, err
 		})
+		if err == nil && time.Since(version.lookedUpAt) > maxOpeningLookupAge { // The caller may have joined a slow load.
+			err = t.CheckEvidence(ctx, version, takedown.MaxEvidenceAge)
+		}
 		if !errors.Is(err, errSibling) {
 			return version, err
 		}

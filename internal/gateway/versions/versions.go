@@ -30,6 +30,8 @@ const (
 	refreshRetryInterval = 2 * time.Second
 	// pollInterval separates the refreshes of a version whose reads lack healthy copies.
 	pollInterval = time.Second
+	// maxOpeningLookupAge is the age up to which the lookup that opens a version needs no other evidence.
+	maxOpeningLookupAge = time.Second
 	// readTimeout is how long past its deadline a read is still attempted.
 	readTimeout = 15 * time.Second
 )
@@ -45,11 +47,13 @@ type Version struct {
 	Layout      *fetch.Layout
 	EntityTag   []string
 	memoryBytes int64
-	usedAt      atomic.Int64 // Unix seconds
-	placement   atomic.Pointer[video.Placement]
-	refreshAt   atomic.Int64 // monotonic nanoseconds; the first use after it reloads the placement
-	pollAt      atomic.Int64 // monotonic nanoseconds; the same for PollPlacement
-	mutex       sync.Mutex   // orders updates of placement
+	// lookedUpAt precedes the lookup with which the version was opened.
+	lookedUpAt time.Time
+	usedAt     atomic.Int64 // Unix seconds
+	placement  atomic.Pointer[video.Placement]
+	refreshAt  atomic.Int64 // monotonic nanoseconds; the first use after it reloads the placement
+	pollAt     atomic.Int64 // monotonic nanoseconds; the same for PollPlacement
+	mutex      sync.Mutex   // orders updates of placement
 }
 
 // GetPlacement returns the newest known placement.
@@ -206,6 +210,7 @@ func (t *Table) loadShared(ctx context.Context, reference video.Reference, looku
 		if err == nil {
 			version.memoryBytes = int64(version.Layout.Manifest.EstimateMemory() + 8*len(version.Layout.Offsets) + versionOverheadBytes)
 			version.usedAt.Store(time.Now().Unix())
+			version.lookedUpAt = lookupStartedAt
 			t.addVersionBytes(version.memoryBytes)
 		}
 		return version, err
