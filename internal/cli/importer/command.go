@@ -69,7 +69,9 @@ func (c *importRunCommand) Run(ctx context.Context, connection *client.Client) e
 		return err
 	}
 	defer run.close()
-	if isExport, err := export.IsExport(ctx, run.bucket); err == nil && isExport { // The plan reports a failed listing.
+	if isExport, err := export.IsExport(ctx, run.bucket); err != nil {
+		return err
+	} else if isExport {
 		return c.restoreExport(ctx, run)
 	} else if err := run.derivePlan(ctx, &c.Planning); err != nil {
 		return err

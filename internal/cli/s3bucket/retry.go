@@ -17,11 +17,14 @@ const (
 	// minAttemptCount is also the limit for failures that more time does not cure.
 	minAttemptCount = 4
 	idleTimeout     = time.Minute
+	// minUploadBytesPerSecond bounds the duration of an attempt to store an object.
+	minUploadBytesPerSecond = 32 << 10
 )
 
 var (
-	errCorrupt = errors.New("the download is corrupt")
-	errIdle    = fmt.Errorf("no data for %s", idleTimeout)
+	errCorrupt  = errors.New("the download is corrupt")
+	errIdle     = fmt.Errorf("no data for %s", idleTimeout)
+	regionCodes = []string{minio.AuthorizationHeaderMalformed, minio.InvalidRegion, minio.AccessDenied}
 	// transientCodes have a status below 500.
 	transientCodes = []string{"RequestTimeout", "ExpiredToken", "SlowDown", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled"}
 )
@@ -42,6 +45,7 @@ func retryRequest[T any](ctx context.Context, b *Bucket, description string, sen
 		}
 		switch isExhausted := !b.hasResponded.Load() || errors.Is(err, errCorrupt) || time.Now().After(deadline); {
 		case err == nil || ctx.Err() != nil || errors.As(err, new(*backoff.PermanentError)):
+		case attemptCount == 1 && response.Region != "" && slices.Contains(regionCodes, response.Code): // The library has stored that region.
 		case response.StatusCode == http.StatusForbidden && b.isAnonymous:
 			err = backoff.Permanent(fmt.Errorf("%w (the request had no credentials: set AWS_ACCESS_KEY_ID or AWS_PROFILE, or pass --instance-role)", err))
 		case !isTransient(response) || errors.As(err, new(*fs.PathError)) || isExhausted && attemptCount >= minAttemptCount:
@@ -55,6 +59,15 @@ func retryRequest[T any](ctx context.Context, b *Bucket, description string, sen
 		err = fmt.Errorf("%s: %w", description, err)
 	}
 	return result, err
+}
+
+// retryWithTimeout is retryRequest for a request that stores byteCount bytes, and has a short response.
+func retryWithTimeout[T any](ctx context.Context, b *Bucket, description string, byteCount int64, send func(context.Context) (T, error)) (T, error) {
+	return retryRequest(ctx, b, description, func() (T, error) {
+		ctx, cancel := context.WithTimeout(ctx, idleTimeout+time.Duration(byteCount/minUploadBytesPerSecond)*time.Second)
+		defer cancel()
+		return send(ctx)
+	})
 }
 
 // isTransient takes the zero response for a network error or a damaged body.
