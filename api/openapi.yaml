@@ -13,7 +13,7 @@ paths:
       summary: List videos in ID order
       parameters:
         - {name: after, in: query, description: Start after this ID., schema: {type: string}, allowEmptyValue: true}
-        - {name: search, in: query, description: "The start of an ID or a file name, in any case. It excludes prefix.", schema: {type: string}}
+        - {name: search, in: query, allowEmptyValue: true, description: "The start of an ID or a file name, in any case. It excludes prefix.", schema: {type: string}}
         - {name: prefix, in: query, schema: {type: string}, allowEmptyValue: true}
         - {name: with_cluster_id, in: query, description: Adds cluster_id to the page., schema: {type: boolean}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}}
@@ -259,7 +259,7 @@ paths:
       operationId: listDeletedIDs
       summary: List the IDs that have a recorded delete or hidden files, for another site
       parameters:
-        - {name: after, in: query, description: The next_after of the previous page., schema: {type: string}}
+        - {name: after, in: query, description: The next_after of the previous page., schema: {type: string}, allowEmptyValue: true}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 10000}}
       responses:
         "200":
@@ -320,8 +320,8 @@ paths:
       operationId: getLink
       summary: Sign a path of a video's playlist, MP4 file or public file
       parameters:
-        - {name: type, in: query, description: The type mp4 gets 409 unless an MP4 or MOV file was uploaded., schema: {type: string, enum: [hls, dash, mp4, file], default: hls}}
-        - {name: file, in: query, description: A public file of a package; only for the type file., schema: {type: string}}
+        - {name: type, in: query, allowEmptyValue: true, description: The type mp4 gets 409 unless an MP4 or MOV file was uploaded., schema: {type: string, enum: [hls, dash, mp4, file], default: hls}}
+        - {name: file, in: query, allowEmptyValue: true, description: A public file of a package; only for the type file., schema: {type: string}}
         - {name: preview, in: query, description: "The link works whatever the video's availability. It needs the scope upload or download too, and always expires.", schema: {type: boolean}}
         - {name: lifetime_seconds, in: query, description: "By default that of playback_path, and unlimited for the type file.", schema: {type: integer, minimum: 1, maximum: 316224000}}
       responses:
@@ -574,7 +574,7 @@ paths:
       operationId: listPremieres
       summary: List the premieres whose ramp has not ended
       parameters:
-        - {name: after, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}, allowEmptyValue: true}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
       responses:
         "200":
@@ -1013,9 +1013,9 @@ components:
     VideoID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
     Version: {name: version, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
     TrackStream: {name: stream, in: query, description: "The track of a file that has several, such as audio:0 or subtitles:1.", schema: {type: string}}
-    TrackLabel: {name: label, in: query, description: The name in a player's menu., schema: {type: string, maxLength: 64}}
-    TrackLanguage: {name: language, in: query, description: An RFC 5646 tag., schema: {type: string}}
-    TrackRole: {name: role, in: query, schema: {type: string, enum: [none, caption, commentary, description, dub, easyreader, enhanced-audio-intelligibility]}}
+    TrackLabel: {name: label, in: query, allowEmptyValue: true, description: The name in a player's menu., schema: {type: string, maxLength: 64}}
+    TrackLanguage: {name: language, in: query, allowEmptyValue: true, description: An RFC 5646 tag., schema: {type: string}}
+    TrackRole: {name: role, in: query, allowEmptyValue: true, schema: {type: string, enum: [none, caption, commentary, description, dub, easyreader, enhanced-audio-intelligibility]}}
     TrackDefault: {name: default, in: query, description: Whether the track plays unless the viewer prefers another., schema: {type: boolean}}
     TrackForced: {name: forced, in: query, description: Whether the subtitles are shown even if subtitles are off., schema: {type: boolean}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same random value in every attempt of one write, which then takes effect at most once. Another body with the same key gets 422.", schema: {type: string, minLength: 1, maxLength: 255}}

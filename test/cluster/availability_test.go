@@ -128,6 +128,7 @@ func TestAvailability(t *testing.T) {
 		for body, cause := range map[string]string{
 			`{"from": "tomorrow"}`: "from", `{"to": "` + farFuture + `"}`: `unknown field "to"`, `null`: "null", ``: "empty",
 			`{"from": "` + farFuture + `", "until": "` + farFuture + `"}`: "an end after its start", `{"until": "9999-12-31T23:59:59Z"}`: "expected a year",
+			`{"until": "0001-01-01T00:00:00Z"}`: "expected a year", `{"from": ""}`: "empty",
 		} {
 			h.send(t, http.MethodPut, "/v1/videos/invalid/availability", []byte(body)).requireProblem(t, http.StatusBadRequest, cause)
 		}

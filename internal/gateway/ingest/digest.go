@@ -13,7 +13,7 @@ import (
 // ExpectedDigest is the SHA-256 that a client has declared, or nil.
 type ExpectedDigest []byte
 
-// ParseDigest reads the values of digest fields (RFC 9530), which must agree. It ignores other algorithms than sha-256.
+// ParseDigest reads the values of digest fields (RFC 9530), which must agree. Other algorithms are accepted only beside sha-256.
 func ParseDigest(values ...string) (expected ExpectedDigest, _ *api.Problem) {
 	for member := range strings.SplitSeq(strings.Join(values, ","), ",") {
 		member, _, _ = strings.Cut(strings.TrimSpace(member), ";")
@@ -28,6 +28,9 @@ func ParseDigest(values ...string) (expected ExpectedDigest, _ *api.Problem) {
 			return nil, api.NewProblem(http.StatusBadRequest, "the upload has two SHA-256 digests, %x and %x", expected, sum)
 		}
 		expected = sum
+	}
+	if expected == nil && len(values) > 0 {
+		return nil, api.NewProblem(http.StatusBadRequest, "the digest is %.100q, expected sha-256=:BASE64:", strings.Join(values, ","))
 	}
 	return expected, nil
 }

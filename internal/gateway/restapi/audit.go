@@ -53,7 +53,7 @@ func (w *auditedWriter) logOnce(status int) {
 	record.Add("status", status)
 	for field := range slices.Chunk([]string{
 		"token", w.tokenName, "method", request.Method, "method_override", request.Header.Get("X-Http-Method-Override"), "path", request.URL.Path,
-		"video", w.videoID,
+		"video", w.videoID, "query", request.URL.RawQuery,
 		"version", strings.Trim(w.Header().Get("Etag"), `"`), "location", w.Header().Get("Location"),
 		"remote_address", request.RemoteAddr, "forwarded_for", request.Header.Get("X-Forwarded-For"),
 	}, 2) {

@@ -1,7 +1,6 @@
 package restapi
 
 import (
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -40,7 +39,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	credentials.ScopeOperate: {
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
 		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify",
-		"/v1/buckets", "/v1/buckets/{bucket}", "/v1/buckets/{bucket}/staged",
+		"/v1/buckets", "GET /v1/buckets/{bucket}/staged",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/disk-drain", "/v1/nodes/{name}/injection",
 		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk", "/v1/delays", "/v1/view-counts", "/v1/trash", "/v1/changes",
 		"/v1/site", "/v1/site/promote", "/v1/site/demote", "DELETE /v1/mirror/progress", "GET /v1/catalog/members",
@@ -87,28 +86,6 @@ func (s *Server) findPrincipal(authorization string) (caller principal, found bo
 	return principal(holder), found && strings.EqualFold(scheme, "Bearer")
 }
 
-// checkRevocation is for a request that authorizeAPI has already allowed.
-func (s *Server) checkRevocation(authorization, pattern string) error {
-	if caller, found := s.findPrincipal(authorization); !found || !caller.isAllowed(pattern) {
-		return api.NewProblem(http.StatusForbidden, "the API token has been revoked")
-	}
-	return nil
-}
-
-// revocableBody drops the bytes that arrive after a revocation, so a client cannot keep a write open beyond it.
-type revocableBody struct {
-	io.ReadCloser
-	checkToken func() error
-}
-
-func (b *revocableBody) Read(destination []byte) (int, error) {
-	count, err := b.ReadCloser.Read(destination)
-	if err := b.checkToken(); err != nil {
-		return 0, err
-	}
-	return count, err
-}
-
 // authorizeAPI serves the routes of mux that the request's token allows, and audits each write.
 func (s *Server) authorizeAPI(mux *http.ServeMux) http.Handler {
 	next := s.AddRebuildGate(describeRoutingErrors(mux))
@@ -145,9 +122,6 @@ func (s *Server) authorizeAPI(mux *http.ServeMux) http.Handler {
 				return
 			}
 		}
-		if isWrite && request.ContentLength != 0 {
-			request.Body = &revocableBody{ReadCloser: request.Body, checkToken: func() error { return s.checkRevocation(authorization, pattern) }}
-		}
-		next.ServeHTTP(writer, request)
+		s.serveUntilRevocation(writer, request, pattern, next)
 	})
 }

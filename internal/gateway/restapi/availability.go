@@ -17,13 +17,24 @@ func (s *Server) getAvailability(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) putAvailability(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	var body *api.Period
+	var body *struct {
+		From  *string `json:"from"`
+		Until *string `json:"until"`
+	}
 	if err := httpio.ReadJSON(writer, request, &body); err != nil {
 		return err
 	} else if body == nil {
 		return api.NewProblem(http.StatusBadRequest, "the body is null, expected an object with the optional fields from and until")
 	}
-	period, err := video.ParsePeriod(body.FormatBounds())
+	var bounds [2]string
+	for index, bound := range []*string{body.From, body.Until} {
+		if bound != nil && *bound == "" {
+			return api.NewProblem(http.StatusBadRequest, "a bound is empty: omit from or until to remove it")
+		} else if bound != nil {
+			bounds[index] = *bound
+		}
+	}
+	period, err := video.ParsePeriod(bounds[0], bounds[1])
 	if err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}

@@ -1,6 +1,7 @@
 package restapi
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net/http"
@@ -18,20 +19,29 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/tus"
 )
 
-// conditionHeaders restrict a write, so an operation that does not enforce one must refuse it.
-var conditionHeaders = []string{"If-Match", "If-None-Match", api.IfNotDeletedHeader, api.IfPublicRevisionHeader}
+var (
+	// restrictingPrefixes start the names of conditions, ranges and checksums. A write that ignored one would replace or
+	// delete something that the client meant to keep (RFC 9110, sections 13.1 and 14.5), or store damaged bytes.
+	restrictingPrefixes = []string{"If-", "Content-Range", "Content-Md5", "Content-Digest", api.DigestHeader, "Digest", "Upload-Offset", "Upload-Concat", "Upload-Checksum", "X-Amz-Checksum-"}
+	// singleValueHeaders are not lists, so a handler reads only their first line.
+	singleValueHeaders = []string{api.IfNotDeletedHeader, api.IfPublicRevisionHeader, api.IdempotencyKeyHeader, "Upload-Offset", "Upload-Length", "Upload-Metadata"}
+	// tusHeaders are checked by package tus, in a creation or a chunk.
+	tusHeaders = []string{"If-Match", "If-None-Match", api.IfNotDeletedHeader, api.IfPublicRevisionHeader, api.DigestHeader, "Upload-Offset", "Upload-Concat"}
+)
 
 // declaredInput is what api.OpenAPI declares for one operation. The zero value accepts nothing.
 type declaredInput struct {
 	queryTypes map[string]string // the schema's type, by parameter name
+	mayBeEmpty []string          // names of parameters
 	headers    []string
 	hasBody    bool
 }
 
 type openAPIParameter struct {
-	Reference string `yaml:"$ref"`
-	Name, In  string
-	Schema    struct{ Type string }
+	Reference       string `yaml:"$ref"`
+	Name, In        string
+	Schema          struct{ Type string }
+	AllowEmptyValue bool `yaml:"allowEmptyValue"`
 }
 
 type openAPIOperation struct {
@@ -61,7 +71,9 @@ var getDeclaredInputs = sync.OnceValue(func() map[string]declaredInput {
 				}
 				switch parameter.In {
 				case "query":
-					input.queryTypes[parameter.Name] = parameter.Schema.Type
+					if input.queryTypes[parameter.Name] = parameter.Schema.Type; parameter.AllowEmptyValue {
+						input.mayBeEmpty = append(input.mayBeEmpty, parameter.Name)
+					}
 				case "header":
 					input.headers = append(input.headers, parameter.Name)
 				}
@@ -76,17 +88,13 @@ var getDeclaredInputs = sync.OnceValue(func() map[string]declaredInput {
 func refuseUndeclaredInput(writer http.ResponseWriter, request *http.Request, pattern string) error {
 	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") && request.ContentLength != 0 {
 		return api.NewProblem(http.StatusUnsupportedMediaType, "Content-Encoding is %.40q, expected a body without an encoding", encoding)
-	} else if request.Header.Get("Content-Md5") != "" {
-		return api.NewProblem(http.StatusBadRequest, "the header Content-MD5 is not supported, expected %s", api.DigestHeader)
 	}
 	input := getDeclaredInputs()[pattern]
-	if err := input.checkQuery(request.URL.RawQuery); err != nil || pattern == tus.BasePath { // Package tus checks its headers and bodies.
-		return err
+	if pattern == tus.BasePath && !tus.IsTermination(request) {
+		input = declaredInput{headers: tusHeaders, hasBody: true}
 	}
-	for _, name := range conditionHeaders {
-		if isWriteMethod(request.Method) && len(request.Header[name]) > 0 && !slices.Contains(input.headers, name) {
-			return api.NewProblem(http.StatusBadRequest, "%s does not support the header %s", pattern, name)
-		}
+	if err := cmp.Or(input.checkQuery(request.URL.RawQuery), input.checkHeaders(request)); err != nil {
+		return err
 	}
 	if input.hasBody || request.ContentLength == 0 {
 		return nil
@@ -96,6 +104,34 @@ func refuseUndeclaredInput(writer http.ResponseWriter, request *http.Request, pa
 		return err
 	}
 	return nil
+}
+
+func (d declaredInput) checkHeaders(request *http.Request) error {
+	if !isWriteMethod(request.Method) {
+		return nil
+	}
+	if key := request.Header.Get(api.IdempotencyKeyHeader); key != "" && request.Header.Get("If-Unmodified-Since") == key { // A client of v0.7.0 sends it.
+		request.Header.Del("If-Unmodified-Since")
+	}
+	for name, values := range request.Header {
+		isRestricting := slices.ContainsFunc(restrictingPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		isDeclared := slices.Contains(d.headers, name) || name == "Content-Digest" && slices.Contains(d.headers, api.DigestHeader)
+		switch {
+		case isRestricting && !isDeclared:
+			return api.NewProblem(http.StatusBadRequest, "%s %.200s does not support the header %.80s%s", request.Method, request.URL.Path, name, adviceByHeader[name])
+		case isRestricting && slices.Contains(values, ""):
+			return api.NewProblem(http.StatusBadRequest, "the header %s is empty", name)
+		case len(values) > 1 && slices.Contains(singleValueHeaders, name):
+			return api.NewProblem(http.StatusBadRequest, "the request has %d values of %s, expected one", len(values), name)
+		}
+	}
+	return nil
+}
+
+var adviceByHeader = map[string]string{
+	"If-Unmodified-Since": ": use If-Match with the version",
+	"Content-Range":       ": writes are whole, and /v1/uploads/ resumes an upload",
+	"Content-Md5":         ": instead of Content-MD5, an upload may have " + api.DigestHeader,
 }
 
 func (d declaredInput) checkQuery(rawQuery string) error {
@@ -112,6 +148,8 @@ func (d declaredInput) checkQuery(rawQuery string) error {
 			return api.NewProblem(http.StatusBadRequest, "unknown query parameter %.80q, expected one of: %s", name, strings.Join(slices.Sorted(maps.Keys(d.queryTypes)), ", "))
 		case len(query[name]) > 1 && valueType != "array":
 			return api.NewProblem(http.StatusBadRequest, "the query has %d values of %s, expected one", len(query[name]), name)
+		case slices.Contains(query[name], "") && !slices.Contains(d.mayBeEmpty, name): // It would count as absent.
+			return api.NewProblem(http.StatusBadRequest, "the query parameter %s is empty", name)
 		case valueType == "boolean" && err != nil:
 			return api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected true or false", name, query.Get(name))
 		}

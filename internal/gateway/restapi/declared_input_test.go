@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,6 +43,29 @@ func TestEveryOperationRefusesAnUnknownParameter(t *testing.T) {
 	}
 }
 
+func TestEveryWriteRefusesAnUnknownOrEmptyCondition(t *testing.T) {
+	for pattern, input := range getDeclaredInputs() {
+		method, path, _ := strings.Cut(regexp.MustCompile(`\{\w+\}`).ReplaceAllString(pattern, "a"), " ")
+		if !strings.HasPrefix(path, "/v1/") || !isWriteMethod(method) {
+			continue
+		}
+		for name, value := range map[string]string{
+			"If-Unmodified-Since": "Mon, 01 Jan 2001 00:00:00 GMT", "If-Non-Match": "*", "If-Range": "*", "Content-Range": "bytes 0-1/2", "Digest": "md5=AAAA", "Upload-Checksum": "sha1 AAAA",
+			"If-Match": "", api.IfNotDeletedHeader: "", api.IfPublicRevisionHeader: "", api.DigestHeader: "",
+		} {
+			request := httptest.NewRequest(method, path, nil)
+			request.Header.Set(name, value)
+			response := sendToEmptyHandlers(request)
+			assert.Equal(t, http.StatusBadRequest, response.Code, "%s with %s", pattern, name)
+			assert.Contains(t, response.Body.String(), name, pattern)
+		}
+		for name := range input.queryTypes {
+			isAccepted := sendToEmptyHandlers(httptest.NewRequest(method, path+"?"+name+"=", nil)).Code == http.StatusOK
+			assert.Equal(t, slices.Contains([]string{"prefix", "accepted_ends", "label", "language", "role"}, name), isAccepted, "%s with an empty %s", pattern, name)
+		}
+	}
+}
+
 func TestInputThatAHandlerWouldIgnoreIsRefused(t *testing.T) {
 	for _, test := range []struct{ request, header, body, expectedDetail string }{
 		{request: "GET /v1/videos/a/link?type=&file="},
@@ -52,6 +76,10 @@ func TestInputThatAHandlerWouldIgnoreIsRefused(t *testing.T) {
 		{request: "PATCH /v1/uploads/a", header: "If-Match", body: "bytes"},
 		{request: "GET /v1/videos/a/link?lifetime_seconds=9&lifetime_seconds=1", expectedDetail: "2 values of lifetime_seconds"},
 		{request: "GET /v1/videos?with_cluster_id=yes", expectedDetail: "with_cluster_id"},
+		{request: "GET /v1/trash?deleted_by=", expectedDetail: "deleted_by is empty"},
+		{request: "PUT /v1/videos/a?public=x&public=", expectedDetail: "public is empty"},
+		{request: "DELETE /v1/uploads/a", header: "If-Match", expectedDetail: "If-Match"},
+		{request: "PUT /v1/videos/a/availability", header: "Content-Digest", expectedDetail: "Content-Digest"},
 		{request: "GET /v1/videos?a=1;b=2", expectedDetail: "invalid query string"},
 		{request: "DELETE /v1/videos/a/tracks/b?stream=audio:1", expectedDetail: "stream"},
 		{request: "DELETE /v1/nodes/a/maintenance?accepted_ends=", expectedDetail: "accepted_ends"},

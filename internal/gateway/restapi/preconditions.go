@@ -11,56 +11,24 @@ import (
 
 // withPrecondition is withVideoID for a write that enforces If-Match and If-None-Match.
 func withPrecondition(handler func(http.ResponseWriter, *http.Request, string, video.Precondition) error) httpio.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		id, err := parseVideoRequest(request)
-		if err != nil {
-			return err
-		}
+	return withVideoID(func(writer http.ResponseWriter, request *http.Request, id string) error {
 		precondition, problem := ingest.ParsePrecondition(request.Header)
 		if problem != nil {
 			return problem
 		}
 		return handler(writer, request, id, precondition)
-	}
+	})
 }
 
-// withVideoID validates the path's {id} and the headers of an unconditional write.
+// withVideoID validates the path's {id}.
 func withVideoID(handler func(http.ResponseWriter, *http.Request, string) error) httpio.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		id, err := parseVideoRequest(request)
-		if err != nil {
-			return err
-		}
-		if err := refuseWriteHeaders(request, "this operation is unconditional", "If-Match", "If-None-Match"); err != nil {
-			return err
+		id := request.PathValue("id")
+		if err := video.ValidateID(id); err != nil {
+			return api.NewProblem(http.StatusBadRequest, "%s", err)
 		}
 		return handler(writer, request, id)
 	}
-}
-
-func parseVideoRequest(request *http.Request) (id string, err error) {
-	id = request.PathValue("id")
-	if err := video.ValidateID(id); err != nil {
-		return "", api.NewProblem(http.StatusBadRequest, "%s", err)
-	}
-	if err := refuseWriteHeaders(request, "use If-Match with the version", "If-Unmodified-Since"); err != nil {
-		return "", err
-	}
-	return id, refuseWriteHeaders(request, "writes are whole, and /v1/uploads/ resumes an upload", "Content-Range", "Upload-Concat", "Upload-Offset")
-}
-
-// refuseWriteHeaders refuses a write with one of the named headers. Ignoring it would replace or
-// delete something that the client meant to keep (RFC 9110, sections 13.1 and 14.5).
-func refuseWriteHeaders(request *http.Request, reason string, names ...string) error {
-	if request.Method != http.MethodPut && request.Method != http.MethodDelete {
-		return nil
-	}
-	for _, name := range names {
-		if request.Header.Get(name) != "" {
-			return api.NewProblem(http.StatusBadRequest, "%s does not support the header %s: %s", request.Method, name, reason)
-		}
-	}
-	return nil
 }
 
 // parseUploadRequest validates a PUT before its body is read.

@@ -24,9 +24,6 @@ func (s *Server) getSource(writer http.ResponseWriter, request *http.Request, id
 	header.Set("Etag", version.EntityTag[0])
 	lease := takedown.NewLease(&placement.Record, startedAt)
 	guard := response.NewGuard(writer, request, startedAt, func() error {
-		if err := s.checkRevocation(request.Header.Get("Authorization"), request.Pattern); err != nil {
-			return err
-		}
 		return deferRevocation(startedAt, s.Videos.Versions.Takedowns.RenewLease(request.Context(), &lease))
 	})
 	defer guard.Finish(&err)

@@ -34,10 +34,11 @@ func (s *server) UploadPart(request context.Context, input *s3.UploadPartInput) 
 		if err != nil {
 			return nil, err
 		}
-		part, err := s.Store.PutPart(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), int(*input.PartNumber), body)
+		part, err := s.Store.PutPart(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), int(*input.PartNumber), body, body.listPartHeaders)
 		if err != nil {
 			return nil, err
 		}
+		body.writeChecksums(request)
 		return &s3.UploadPartOutput{ETag: &part.ETag}, nil
 	})
 }
@@ -59,7 +60,7 @@ func (s *server) UploadPartCopy(request context.Context, input *s3.UploadPartCop
 			return result, err
 		}
 		defer body.Close()
-		part, err := s.Store.PutPart(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), int(*input.PartNumber), body)
+		part, err := s.Store.PutPart(ctx, copyString(input.Bucket), copyString(input.Key), copyString(input.UploadId), int(*input.PartNumber), body, func() map[string]string { return nil })
 		if err == nil {
 			result.ETag, result.LastModified = &part.ETag, part.ModifiedAt
 		}

@@ -23,6 +23,15 @@ import (
 
 const objectSizeOption = "x-amz-mp-object-size"
 
+// listPartHeaders returns the verified checksums, as the headers that a part keeps.
+func (b *requestBody) listPartHeaders() map[string]string {
+	headers := map[string]string{}
+	for algorithm, value := range b.checksums {
+		headers[checksumPrefix+string(algorithm)] = value
+	}
+	return headers
+}
+
 func listPartChecksums(part types.CompletedPart) map[utils.HashType]*string {
 	return map[utils.HashType]*string{
 		utils.HashTypeCRC32: part.ChecksumCRC32, utils.HashTypeCRC32C: part.ChecksumCRC32C, utils.HashTypeCRC64NVME: part.ChecksumCRC64NVME,

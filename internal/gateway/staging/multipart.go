@@ -38,8 +38,8 @@ func (s *Store) checkUpload(ctx context.Context, d directory, key, uploadID stri
 	return err
 }
 
-// PutPart returns once the part is durable.
-func (s *Store) PutPart(ctx context.Context, bucket, key, uploadID string, number int, content io.Reader) (*Object, error) {
+// PutPart returns once the part is durable. It calls listHeaders after the end of content.
+func (s *Store) PutPart(ctx context.Context, bucket, key, uploadID string, number int, content io.Reader, listHeaders func() map[string]string) (*Object, error) {
 	d, received, err := s.receiveWrite(ctx, nil, bucket, key, content)
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func (s *Store) PutPart(ctx context.Context, bucket, key, uploadID string, numbe
 	if err := s.checkUpload(ctx, d, key, uploadID); err != nil {
 		return nil, err
 	}
-	part := &Object{Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), UploadID: uploadID, PartNumber: number}
+	part := &Object{Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: listHeaders(), UploadID: uploadID, PartNumber: number}
 	return part, s.appendToLog(d, received, operation{Kind: putPart, Object: part})
 }
 

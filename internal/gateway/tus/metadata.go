@@ -1,7 +1,12 @@
 package tus
 
 import (
+	"cmp"
+	"encoding/base64"
+	"maps"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,8 +28,38 @@ const digestKey = "repr_digest"
 // tusd would ignore the header, and each part would be stored as the whole video.
 var concatenationProblem = api.NewProblem(http.StatusBadRequest, "Upload-Concat is not supported: send the file as one upload (parallelUploads: 1 in tus-js-client)")
 
-// parseMetadata also takes the digest from header, because a client may know it only when it sends the last chunk.
-func parseMetadata(metadata tusd.MetaData, header http.Header) (request ingest.Request, problem *api.Problem) {
+// appliedKeys are those that parseMetadata reads, apart from conditionKeys.
+var appliedKeys = []string{"id", "source_name", "entry", "segment_bytes", "public", "available_from", "available_until", digestKey}
+
+// checkMetadataHeader refuses the pairs that tusd would skip or overwrite, and those that would not restrict the upload as meant.
+func checkMetadataHeader(header string) *api.Problem {
+	isListed := map[string]bool{}
+	for pair := range strings.SplitSeq(header, ",") {
+		key, encoded, _ := strings.Cut(strings.TrimSpace(pair), " ")
+		value, err := base64.StdEncoding.DecodeString(encoded)
+		isApplied := slices.Contains(appliedKeys, key) || slices.Contains(slices.Collect(maps.Values(conditionKeys)), key)
+		switch {
+		case key == "":
+		case err != nil:
+			return api.NewProblem(http.StatusBadRequest, "Upload-Metadata key %.80s is %.40q, expected base64 with padding after one space", key, encoded)
+		case isListed[key]:
+			return api.NewProblem(http.StatusBadRequest, "Upload-Metadata has the key %.80s twice", key)
+		case isApplied && len(value) == 0:
+			return api.NewProblem(http.StatusBadRequest, "Upload-Metadata key %s is empty", key)
+		case !isApplied && restrictingKeyPattern.MatchString(key):
+			return api.NewProblem(http.StatusBadRequest, "Upload-Metadata key %.80s is not supported", key)
+		}
+		isListed[key] = true
+	}
+	return nil
+}
+
+// restrictingKeyPattern matches the misspellings of a condition, a bound or a digest. Clients add other keys, such as filename.
+var restrictingKeyPattern = regexp.MustCompile(`(?i)^(if[-_]|available[-_]?(from|until|to)|(repr|content)[-_]?digest)`)
+
+// parseMetadata also takes the digest from current, because a client may know it only when it sends the last chunk.
+func parseMetadata(info tusd.FileInfo, current *http.Request) (request ingest.Request, problem *api.Problem) {
+	metadata := info.MetaData
 	request.ID, request.SourceName, request.EntryPath = metadata["id"], metadata["source_name"], metadata["entry"]
 	err := video.ValidateID(request.ID)
 	if err != nil {
@@ -44,7 +79,7 @@ func parseMetadata(metadata tusd.MetaData, header http.Header) (request ingest.R
 	if problem = request.ParsePeriod(metadata["available_from"], metadata["available_until"]); problem != nil {
 		return request, problem
 	}
-	if request.Digest, problem = ingest.ParseDigest(append([]string{metadata[digestKey]}, header[api.DigestHeader]...)...); problem != nil {
+	if request.Digest, problem = parseDigest(info, current); problem != nil {
 		return request, problem
 	}
 	conditions := http.Header{}
@@ -57,14 +92,20 @@ func parseMetadata(metadata tusd.MetaData, header http.Header) (request ingest.R
 	return request, problem
 }
 
-// prepareMetadata adds the conditional headers of a creation to metadata, and validates the result.
-func (s *store) prepareMetadata(creation *http.Request, metadata tusd.MetaData) *api.Problem {
+// prepareMetadata adds the conditional headers of a creation to its metadata, and validates the result.
+func (s *store) prepareMetadata(creation *http.Request, info tusd.FileInfo) *api.Problem {
+	if problem := checkMetadataHeader(creation.Header.Get("Upload-Metadata")); problem != nil {
+		return problem
+	}
+	metadata := info.MetaData
 	for name, key := range conditionKeys {
-		if values := creation.Header[name]; len(values) > 0 {
-			metadata[key] = strings.Join(values, ", ")
+		if value := strings.Join(creation.Header[name], ", "); value != "" && cmp.Or(metadata[key], value) != value {
+			return api.NewProblem(http.StatusBadRequest, "%s differs from the Upload-Metadata key %s", name, key)
+		} else if value != "" {
+			metadata[key] = value
 		}
 	}
-	request, problem := parseMetadata(metadata, creation.Header)
+	request, problem := parseMetadata(info, creation)
 	if err := video.CheckNewPatterns(request.PublicPatterns, nil); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "Upload-Metadata key public: %v", err)
 	}

@@ -63,7 +63,7 @@ func (s *store) isIngested(uploadID string) bool {
 }
 
 func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload, error) {
-	if problem := s.prepareMetadata(ctx.Value(exchangeKey{}).(exchange).request, info.MetaData); problem != nil {
+	if problem := s.prepareMetadata(ctx.Value(exchangeKey{}).(exchange).request, info); problem != nil {
 		return nil, convertProblem(problem)
 	}
 	s.creationMutex.Lock()

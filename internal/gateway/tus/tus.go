@@ -96,8 +96,7 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			writeProblem(writer, api.NewProblem(http.StatusServiceUnavailable, "the upload is being stored"))
 			return
 		}
-		isDelete := request.Method == http.MethodDelete || request.Method == http.MethodPost && request.Header.Get("X-Http-Method-Override") == http.MethodDelete
-		if isDelete && request.Header.Get("Tus-Resumable") == "1.0.0" {
+		if IsTermination(request) && request.Header.Get("Tus-Resumable") == "1.0.0" {
 			uploads.ingests.cancelIngest(adapter.uploadID)
 		}
 		if isChunk(request) {
@@ -114,6 +113,11 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 		protocol.ServeHTTP(adapter, inner)
 		adapter.writeError()
 	})), nil
+}
+
+// IsTermination reports whether request deletes an upload.
+func IsTermination(request *http.Request) bool {
+	return request.Method == http.MethodDelete || request.Method == http.MethodPost && request.Header.Get("X-Http-Method-Override") == http.MethodDelete
 }
 
 var abortedProblem = api.NewProblem(http.StatusServiceUnavailable, "the client has aborted the request")

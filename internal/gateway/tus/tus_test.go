@@ -53,6 +53,9 @@ func startFixtureWithSpaceCheck(t *testing.T, directory string, checkSpace func(
 				return nil, problem
 			}
 			data, err := io.ReadAll(io.NewSectionReader(source, 0, size))
+			if err := request.Digest.Check(sha256.Sum256(data)); err != nil {
+				return nil, err
+			}
 			return &api.Video{ID: request.ID, Size: size, SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), SegmentCount: request.SegmentBytes}, err
 		}})
 	require.NoError(t, err)

@@ -11,7 +11,6 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
@@ -43,12 +42,11 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	if problem := checkRepeatedConditions(current.request.Header, info.MetaData); problem != nil {
 		return 0, convertProblem(problem)
 	}
-	// The ingest's refusal would discard the upload.
-	if _, problem := ingest.ParseDigest(current.request.Header[api.DigestHeader]...); problem != nil {
-		return 0, convertProblem(problem)
-	}
 	defer u.store.preventRemoval(info.ID)()
 	defer u.store.renewExpiry(info.ID)
+	if err := u.store.storeDigest(info, current.request); err != nil { // The ingest's refusal would discard the upload.
+		return 0, err
+	}
 	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
 	if err != nil {
 		return 0, u.store.convertDiskError(err)
@@ -121,7 +119,7 @@ func (u *upload) FinishUpload(ctx context.Context) error {
 }
 
 func (s *store) ingest(ctx context.Context, info tusd.FileInfo, source io.ReaderAt) error {
-	request, problem := parseMetadata(info.MetaData, ctx.Value(exchangeKey{}).(exchange).request.Header)
+	request, problem := parseMetadata(info, ctx.Value(exchangeKey{}).(exchange).request)
 	if problem != nil {
 		return problem
 	}

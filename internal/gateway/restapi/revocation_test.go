@@ -1,0 +1,62 @@
+package restapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/gateway/secrets"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+func TestOperateScopeChangesNoBucket(t *testing.T) {
+	caller := principal{Scopes: []credentials.Scope{credentials.ScopeOperate}}
+	require.True(t, caller.isAllowed("GET /v1/buckets/{bucket}/staged"))
+	for pattern := range getDeclaredInputs() {
+		if method, path, _ := strings.Cut(pattern, " "); isWriteMethod(method) && strings.HasPrefix(path, "/v1/buckets") {
+			assert.False(t, caller.isAllowed(pattern), pattern)
+		}
+	}
+}
+
+func TestRevocationEndsAWaitingRequestOfEveryRoute(t *testing.T) {
+	created, err := credentials.Create(filepath.Join(t.TempDir(), "credentials"), 1, []credentials.Member{{Name: "m0", Address: "127.0.0.1:7100"}})
+	require.NoError(t, err)
+	tokens, err := created.ReadSecrets(credentials.TokensFile)
+	require.NoError(t, err)
+	s := &Server{Secrets: &secrets.Store{Credentials: created}, Catalog: &catalog.Catalog{}}
+	require.NoError(t, s.Secrets.Initialize())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var arrivals, requests sync.WaitGroup
+	for pattern := range getDeclaredInputs() {
+		method, path, _ := strings.Cut(regexp.MustCompile(`\{\w+\}`).ReplaceAllString(pattern, "a"), " ")
+		request := httptest.NewRequestWithContext(ctx, method, path, nil)
+		request.Header.Set("Authorization", "Bearer "+tokens[0])
+		arrivals.Add(1)
+		requests.Go(func() {
+			s.serveUntilRevocation(httptest.NewRecorder(), request, pattern, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				arrivals.Done()
+				<-request.Context().Done()
+				assert.ErrorContains(t, context.Cause(request.Context()), "revoked", pattern)
+			}))
+		})
+	}
+	arrivals.Wait()
+	for _, step := range []credentials.RotationStep{credentials.StepAdd, credentials.StepPromote, credentials.StepRetire} {
+		_, err := created.RotateSecrets(credentials.TokensFile, step)
+		require.NoError(t, err)
+	}
+	require.NoError(t, s.Secrets.Initialize())
+	requests.Wait()
+}
