@@ -121,6 +121,7 @@ paths:
     put:
       operationId: putBucket
       summary: Create a bucket or change its quota; 409 if it has other rules
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BucketSettings"}}}
@@ -132,6 +133,7 @@ paths:
     delete:
       operationId: deleteBucket
       summary: Delete a bucket; 409 while it has objects
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "204": {description: Deleted.}
         default: {$ref: "#/components/responses/Problem"}
@@ -150,6 +152,8 @@ paths:
       operationId: discardStaged
       summary: Destroy the uncommitted changes and multipart uploads of a prefix
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {name: prefix, in: query, required: true, description: Empty for the keys that match no rule., schema: {type: string}, allowEmptyValue: true}
       responses:
         "204": {description: Discarded.}
@@ -160,6 +164,8 @@ paths:
     post:
       operationId: commitPrefix
       summary: Make the objects under a prefix the current version of their video; idempotent
+      description: 409 if another bucket or prefix has committed the current version, or if the video or a playlist is deleted meanwhile. An idempotency key applies to one prefix.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CommitRequest"}}}
@@ -1184,7 +1190,7 @@ components:
       required: [prefix]
       properties:
         prefix: {type: string}
-        entry: {type: string, description: As for an upload.}
+        entry: {type: string, description: "As for an upload. By default, that of the last commit while its object exists."}
         public: {type: array, items: {type: string}, description: "As for an upload. By default, the video keeps its patterns."}
     TrashList:
       type: object

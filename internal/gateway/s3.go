@@ -18,7 +18,7 @@ const stagingMemoryDivisor = 4
 func (g *gateway) newStagingStore(ctx context.Context) *staging.Store {
 	return staging.New(ctx, staging.Config{
 		Videos: g.videos, CheckReady: g.checkStagingReady, MemoryBytes: divideMemory(&g.config).uploads / stagingMemoryDivisor,
-		CheckWritable: g.rest.Site.CheckWritable,
+		CheckWritable: g.rest.Site.CheckWritable, Pauses: &g.pauses,
 	})
 }
 

@@ -66,6 +66,9 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 	if !s.uploadSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %s is receiving %d uploads", errTooMany, s.Name, maxUploads)
 	}
+	if header.MayUseReserve {
+		ctx = fragmentstore.WithReserve(ctx)
+	}
 	pipeline, err := s.openPipeline(ctx, fragmentstore.Identity{Key: header.Key, VideoID: header.VideoID}, header.ExpectedBytes, "", jobPriority{class: diskqueue.Upload})
 	if err != nil {
 		s.uploadSlots.Release(1)

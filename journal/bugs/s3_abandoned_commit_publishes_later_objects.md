@@ -6,10 +6,10 @@
 
 **Cause.** The client sent no idempotency key for bucket calls, and the gateway ignored one.
 
-**Fix.** Both use it; see [bucket_calls_ignore_idempotency_key](bucket_calls_ignore_idempotency_key.md).
+**Fix.** Both use it; see [bucket_calls_ignore_idempotency_key](bucket_calls_ignore_idempotency_key.md). `_COMMIT` has no key, so a commit that may have waited through a pause gets 503 if an object has changed since the pause began.
 
-**Test.** `TestKeysAndVideosAgree/RepeatedCalls` in `test/s3`.
+**Test.** `TestKeysAndVideosAgree/RepeatedCalls` and `TestPausedGateway/CommitThatPrecedesItsObjects` in `test/s3`.
 
-**Cost.** As there.
+**Cost.** As there. For 3 s after a pause, a new commit can get that 503 too. A `_COMMIT` that a proxy delays still counts from its arrival.
 
 **What failed.** Nothing.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 func TestKeysAndVideosAgree(t *testing.T) {
@@ -24,6 +25,7 @@ func TestKeysAndVideosAgree(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"RepeatedCalls": h.testRepeatedCalls, "CommitOptions": h.testCommitOptions, "MediaPlaylistBesideMPD": h.testMediaPlaylistBesideMPD,
 		"CommitOverTrash": h.testCommitOverTrash, "WithdrawnCommit": h.testWithdrawnCommit, "DownloadAcrossMoves": h.testDownloadAcrossMoves,
+		"ContinuationToken":  h.testContinuationToken,
 		"PutAndDeleteBucket": h.testPutAndDeleteBucket, "StagedDeletions": h.testStagedDeletions, "QuotaOfLiveObjects": h.testQuotaOfLiveObjects,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -229,6 +231,51 @@ func (h *harness) testQuotaOfLiveObjects(t *testing.T) {
 		assert.Equal(collect, http.StatusForbidden, putInto("2-single", "unmatched", 0))
 	}, waitTimeout, pollInterval)
 	require.Equal(t, http.StatusOK, putInto("1-overwritten", "a/b", 1))
+}
+
+func (h *harness) testContinuationToken(t *testing.T) {
+	const prefix = "vod/paged/"
+	var keys []string
+	for _, name := range []string{"\x1bnotes", " +", "%41", "0.ts", "z", "\uffff", "\U00010000"} {
+		keys = append(keys, prefix+name)
+		_, err := h.endpoints[0].PutObject(t.Context(), bucket, prefix+name, http.NoBody, 0, minio.PutObjectOptions{})
+		require.NoError(t, err)
+	}
+	var listed []string
+	for page := (minio.ListBucketV2Result{IsTruncated: true}); page.IsTruncated && len(listed) <= len(keys); {
+		var err error
+		page, err = minio.Core{Client: h.endpoints[1]}.ListObjectsV2(bucket, prefix, "", page.NextContinuationToken, "", 1)
+		require.NoError(t, err)
+		require.Len(t, page.Contents, 1)
+		listed = append(listed, page.Contents[0].Key)
+	}
+	require.Equal(t, keys, listed)
+}
+
+func TestRemovalsNeedNoFreeSpace(t *testing.T) {
+	h := startHarness(t, 12)
+	h.putObjects(t, buildPackage("vod/committed/", 1))
+	h.commitPrefix(t, "vod/committed/")
+	h.putObjects(t, map[string][]byte{"vod/discarded/a": []byte("a"), "vod/deleted/a": []byte("a")})
+	endpoint := minio.Core{Client: h.endpoints[0]}
+	uploadID, err := endpoint.NewMultipartUpload(t.Context(), bucket, "vod/aborted/a", minio.PutObjectOptions{})
+	require.NoError(t, err)
+	names := h.ListNames(cluster.RoleStorage)
+	for _, name := range names {
+		h.Kill(name)
+		h.GetProcess(name).Arguments = slices.Concat(h.GetProcess(name).Arguments, []string{"--reserve-bytes", "1PB"})
+	}
+	h.RestartAndWait(t, names...)
+	status, body := sendRequest(t, http.MethodPut, h.Gateways[0]+"/v1/videos/refused", h.Token, buildArchive(t))
+	require.Equal(t, http.StatusServiceUnavailable, status, body)
+
+	require.NoError(t, h.api.DiscardStaged(t.Context(), bucket, "vod/discarded/"))
+	require.NoError(t, endpoint.AbortMultipartUpload(t.Context(), bucket, "vod/aborted/a", uploadID))
+	for failure := range endpoint.RemoveObjects(t.Context(), bucket, h.endpoints[0].ListObjects(t.Context(), bucket, minio.ListObjectsOptions{Recursive: true}), minio.RemoveObjectsOptions{}) {
+		require.NoError(t, failure.Err)
+	}
+	h.requireNoVideo(t, "committed")
+	require.NoError(t, h.api.DeleteBucket(t.Context(), bucket))
 }
 
 // arrivalDelay lets a request reach its handler.

@@ -2,10 +2,13 @@ package s3_test
 
 import (
 	"archive/tar"
+	"bufio"
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/gateway/restapi"
 )
 
 // buildArchive returns a small file that can be played.
@@ -106,6 +110,21 @@ func TestPausedGateway(t *testing.T) {
 			require.NoError(t, <-result)
 			requireCode(t, "NoSuchKey", putObject(t, h.endpoints[1], prefix+"_COMMIT", nil))
 		}
+	})
+
+	t.Run("CommitThatPrecedesItsObjects", func(t *testing.T) {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(h.S3Endpoints[1], "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		runDuringPause(t, func() {
+			_, err := fmt.Fprintf(connection, "PUT /media/vod/abandoned/_COMMIT HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", h.Token)
+			require.NoError(t, err)
+			time.Sleep(restapi.MinRequestPause + time.Second)
+			stagePackage(t, "abandoned")
+		})
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		require.False(t, hasVideo(t, "abandoned"), statusLine)
 	})
 
 	t.Run("PutAndDeleteDuringAPut", func(t *testing.T) {

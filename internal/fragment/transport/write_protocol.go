@@ -47,6 +47,8 @@ type CopyHeader struct {
 	// Age is the time since the upload began to choose servers. MaxWait, unless 0, is the longest
 	// backlog behind which the node may accept the copy. Both are sent in whole milliseconds.
 	Age, MaxWait time.Duration
+	// MayUseReserve lets a full disk accept a copy that records a removal.
+	MayUseReserve bool
 }
 
 func (h CopyHeader) encodeQuery() string {
@@ -54,6 +56,7 @@ func (h CopyHeader) encodeQuery() string {
 		"key": {h.Key.String()}, "video": {h.VideoID},
 		"node": {strconv.FormatUint(uint64(h.Node), 10)}, "bytes": {strconv.FormatInt(h.ExpectedBytes, 10)},
 		"age": {strconv.FormatInt(h.Age.Milliseconds(), 10)}, "max_wait": {strconv.FormatInt(h.MaxWait.Milliseconds(), 10)},
+		"reserve": {strconv.FormatBool(h.MayUseReserve)},
 	}.Encode()
 }
 
@@ -61,7 +64,7 @@ func parseCopyHeader(query url.Values) (CopyHeader, error) {
 	key, keyErr := video.ParseCopyKey(query.Get("key"))
 	expectedBytes, bytesErr := strconv.ParseUint(query.Get("bytes"), 10, 62)
 	nodeID, nodeErr := strconv.ParseUint(query.Get("node"), 10, 32)
-	header := CopyHeader{Key: key, Node: video.NodeID(nodeID), VideoID: query.Get("video"), ExpectedBytes: int64(expectedBytes)}
+	header := CopyHeader{Key: key, Node: video.NodeID(nodeID), VideoID: query.Get("video"), ExpectedBytes: int64(expectedBytes), MayUseReserve: query.Get("reserve") == "true"}
 	age, ageErr := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 40)
 	maxWait, waitErr := strconv.ParseUint(cmp.Or(query.Get("max_wait"), "0"), 10, 40)
 	header.Age, header.MaxWait = time.Duration(age)*time.Millisecond, time.Duration(maxWait)*time.Millisecond

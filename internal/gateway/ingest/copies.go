@@ -30,6 +30,7 @@ type upload struct {
 	record          video.Record
 	manifest        *manifest.Manifest
 	encodedManifest []byte
+	mayUseReserve   bool
 	hasIntent       atomic.Bool
 	sentObjectCount atomic.Int64
 	// cancelPrepared, unless nil, ends the writers that Prepare has opened.
@@ -138,7 +139,7 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 		target.maxWait = u.getMaxWait(home.Node)
 		header := transport.CopyHeader{
 			Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments,
-			Age: time.Since(u.startedAt), MaxWait: target.maxWait,
+			Age: time.Since(u.startedAt), MaxWait: target.maxWait, MayUseReserve: u.mayUseReserve,
 		}
 		group.Go(func() { target.writer, target.err = transport.OpenCopyWriter(ctx, u.Client, target.Address, header) })
 	}

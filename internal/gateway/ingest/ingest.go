@@ -106,6 +106,9 @@ func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io
 	if upload == nil {
 		upload = u.newUpload(request.ID)
 	}
+	if upload.mayUseReserve = request.MayUseReserve; request.MayUseReserve {
+		ctx = kv.WithTakedownReserve(ctx)
+	}
 	upload.record.Size, upload.record.SourceName = size, video.SelectSourceName(request.ID, request.SourceName)
 	err := upload.write(ctx, source, parse)
 	if checker, found := source.(integrityChecker); found && err == nil {

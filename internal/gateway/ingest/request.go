@@ -33,6 +33,8 @@ type Request struct {
 	Period *video.Period
 	// Prepared, unless nil, is the result of Prepare for ID.
 	Prepared *Prepared
+	// MayUseReserve lets an upload that records a removal succeed on full disks and in a full shard.
+	MayUseReserve bool
 	// ResolveTimeout, unless 0, replaces resolveTimeout for the commit.
 	ResolveTimeout time.Duration
 }

@@ -3,6 +3,8 @@ package s3api
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -138,7 +140,14 @@ func (s *server) ListObjects(request context.Context, input *s3.ListObjectsInput
 }
 
 func (s *server) ListObjectsV2(request context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
-	page, err := s.listPage(request, input.Bucket, input.Prefix, input.Delimiter, max(aws.ToString(input.StartAfter), aws.ToString(input.ContinuationToken)), input.MaxKeys)
+	lastKey, err := url.PathUnescape(aws.ToString(input.ContinuationToken))
+	if err != nil {
+		return s3response.ListObjectsV2Result{}, s.translateError(api.NewProblem(http.StatusBadRequest, "continuation-token is invalid: %s", err))
+	}
+	page, err := s.listPage(request, input.Bucket, input.Prefix, input.Delimiter, max(aws.ToString(input.StartAfter), lastKey), input.MaxKeys)
+	if page.next != nil { // XML cannot hold every character of a key.
+		page.next = new((&url.URL{Path: *page.next}).EscapedPath())
+	}
 	if aws.ToBool(input.FetchOwner) {
 		page.addOwners()
 	}

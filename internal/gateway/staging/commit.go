@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -67,6 +68,7 @@ func (s *Store) runCommit(ctx context.Context, d directory, commit func() error)
 // Commit makes the objects under a prefix the current version of its video, or changes nothing. It stores no version
 // that would equal the current one, and then reports isUnchanged. Only a new version stores the receipt of the catalog.Attempt in ctx.
 func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitRequest) (record *api.Video, isUnchanged bool, err error) {
+	checkPause := s.startPauseCheck()
 	d, err := s.getRootDirectory(ctx, bucket, request.Prefix)
 	if err != nil {
 		return nil, false, err
@@ -87,6 +89,8 @@ func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitReq
 			return err
 		} else if plan.refusal != nil {
 			return plan.refusal
+		} else if err := checkPause(plan.lastChangedAt); err != nil {
+			return err
 		} else if isUnchanged, err = s.isCurrentVersion(ctx, plan); err != nil {
 			return err
 		} else if isUnchanged {
@@ -97,6 +101,18 @@ func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitReq
 		return err
 	})
 	return record, isUnchanged, err
+}
+
+// startPauseCheck returns the check that a commit includes no change that may have followed it. Its client may have left a paused gateway long ago.
+func (s *Store) startPauseCheck() func(lastChangedAt time.Time) error {
+	startedAt, inputDelay := s.Pauses.Now(), s.Pauses.GetMaxInputDelay()
+	arrivedAt := s.Videos.Catalog.Now().Add(-inputDelay).Truncate(time.Second)
+	return func(lastChangedAt time.Time) error {
+		if wasPaused := inputDelay > 0 || s.Pauses.Now().GetPausedTimeSince(startedAt) > 0; !wasPaused || lastChangedAt.Before(arrivedAt) {
+			return nil
+		}
+		return api.NewProblem(http.StatusServiceUnavailable, "the gateway was paused, and cannot tell whether the commit is older than the last change of its objects: repeat the request")
+	}
 }
 
 // isCurrentVersion reports whether the current version has the objects and the options of plan.

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -19,6 +20,8 @@ type commitPlan struct {
 	upload  ingest.Request
 	// next has the objects with their present extents.
 	next *snapshot
+	// lastChangedAt is the time of the last write or delete that next includes, or zero.
+	lastChangedAt time.Time
 	// unchanged is the current version if it has the objects and the entry of next. foreignVideo is that version if it has no keys here.
 	unchanged, foreignVideo *video.Placement
 	// trashed is the snapshot from the trash whose remaining objects next includes, or nil.
@@ -49,7 +52,13 @@ func (v *view) planFileCommit(d directory, object *Object) *commitPlan {
 func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline commitBaseline) *commitPlan {
 	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: v.listObjects(), Entry: v.selectEntry(d, request.Entry)})
 	plan.upload.EntryPath, plan.upload.PublicPatterns, plan.upload.KeepsPublicPatterns = plan.next.Entry, request.Public, len(request.Public) == 0
-	hasChanges := len(v.listChanges()) > 0
+	changes := v.listChanges()
+	hasChanges := len(changes) > 0
+	for _, change := range changes {
+		if change.ModifiedAt.After(plan.lastChangedAt) {
+			plan.lastChangedAt = change.ModifiedAt
+		}
+	}
 	switch {
 	case baseline.isWithdrawn(v):
 		plan.refusal = newWithdrawalProblem(d)
@@ -112,7 +121,7 @@ func (v *view) newCommitBaseline() commitBaseline {
 	baseline := commitBaseline{deletionOrder: v.DeletionOrder, position: v.Position}
 	for _, object := range v.listObjects() {
 		baseline.hasObjects = true
-		if extension := strings.ToLower(path.Ext(object.Key)); extension == ".m3u8" || extension == ".mpd" {
+		if hasExtension(object.Key, ".m3u8") || hasExtension(object.Key, ".mpd") {
 			baseline.playlistKeys = append(baseline.playlistKeys, object.Key)
 		}
 	}
@@ -122,6 +131,8 @@ func (v *view) newCommitBaseline() commitBaseline {
 func (b commitBaseline) isWithdrawn(v *view) bool {
 	return v.DeletionOrder != b.deletionOrder || b.hasObjects && (max(v.Start, v.DiscardedAt) > b.position || v.lacksAnyKey(b.playlistKeys) || v.isEmpty())
 }
+
+func hasExtension(key, extension string) bool { return strings.EqualFold(path.Ext(key), extension) }
 
 func (v *view) lacksAnyKey(keys []string) bool {
 	return slices.ContainsFunc(keys, func(key string) bool { return v.findObject(key) == nil })

@@ -112,7 +112,7 @@ func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned 
 	// The last object of a video without an entry counts as one.
 	losesAll := v.isEmptyWithout(isListed)
 	for _, candidate := range v.Snapshots {
-		entryIndex := slices.IndexFunc(keys, func(key string) bool { return slices.Contains(candidate.EntryKeys, key) })
+		entryIndex := slices.IndexFunc(keys, candidate.isEntry)
 		if entryIndex < 0 && !losesAll {
 			continue
 		} else if candidate == v.committed && v.isCurrent {

@@ -186,7 +186,10 @@ func (s *Store) writePack(ctx context.Context, request packRequest, batch []*que
 	}
 	size := source.setIndex(index)
 	id := request.getLogID()
-	upload := ingest.Request{ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout, Prepared: request.prepared, Precondition: request.precondition}
+	upload := ingest.Request{
+		ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout,
+		Prepared: request.prepared, Precondition: request.precondition, MayUseReserve: request.isRemoval,
+	}
 	if !request.isRemoval && request.directory != bucketDirectory {
 		upload.BeforeCommit = func(ctx context.Context, _ video.Version, _ *manifest.Manifest) error {
 			return s.confirmBucket(ctx, request.directory, operations)

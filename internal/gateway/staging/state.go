@@ -70,6 +70,12 @@ func (s *snapshot) isUnresolved(now time.Time) bool {
 
 func (s *snapshot) isArchived() bool { return s.ArchivePack != video.Version{} }
 
+// isEntry reports whether the deletion of key takes the video down. v0.8.0 omitted a media playlist beside an MPD from EntryKeys.
+func (s *snapshot) isEntry(key string) bool {
+	mayLackPlaylist := s.OrderLimit == 0 && len(s.EntryKeys) == 1 && hasExtension(s.EntryKeys[0], ".mpd")
+	return slices.Contains(s.EntryKeys, key) || mayLackPlaylist && hasExtension(key, ".m3u8") && s.findObject(key) != nil
+}
+
 // findObject returns nil for an absent key.
 func (s *snapshot) findObject(key string) *Object {
 	if index, found := slices.BinarySearchFunc(s.Objects, key, func(object *Object, key string) int { return strings.Compare(object.Key, key) }); found {

@@ -100,6 +100,15 @@ func TestCommitsAndCompactionsChangeNoObject(t *testing.T) {
 	})
 }
 
+func TestPlaylistBesideTheMPDOfAnEarlierReleaseIsAnEntry(t *testing.T) {
+	stored, d := newState(1), directory{"media", "a/", "a"}
+	stored.Snapshots = []*snapshot{{Version: video.NewVersion(), Objects: []*Object{{Key: "a/0.ts"}, {Key: "a/index.m3u8"}, {Key: "a/manifest.mpd"}}, EntryKeys: []string{"a/manifest.mpd"}}}
+	v := newView(stored, catalog.VideoLookup{Current: &video.Placement{Record: video.Record{Version: stored.Snapshots[0].Version}}})
+	for key, expected := range map[string]bool{"a/index.m3u8": true, "a/absent.m3u8": false, "a/0.ts": false} {
+		require.Equal(t, expected, v.planDeletion(d, []string{key}, time.Time{}).deletesVideo, key)
+	}
+}
+
 func TestStoredIndexKeepsItsEncoding(t *testing.T) {
 	object := &Object{"k", 1, "e", time.Unix(2, 0), map[string]string{"h": "v"}, "u", 3, []extent{{Version: video.Version{4}, Length: 5}}, 6, true, 0, video.Version{}}
 	checkpoint := newState(7)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/service"
+	"github.com/sovira/vodstore/internal/platform/pause"
 )
 
 // The errors that S3 tells apart.
@@ -48,6 +49,8 @@ type Config struct {
 	CheckReady func(context.Context) error
 	// CheckWritable fails on a standby site.
 	CheckWritable func(context.Context) error
+	// Pauses tells how long a commit may have waited in a paused process.
+	Pauses *pause.Clock
 	// MemoryBytes bounds the packs being written, and once more the cached logs. Packs have memory of their own, because a commit writes one during its upload.
 	MemoryBytes int64
 }

@@ -13,7 +13,17 @@ import (
 // put, and so takedowns too. The members therefore refuse new uploads earlier.
 const newUploadHeader = "vodstore-new-upload"
 
+type takedownReserveContextKey struct{}
+
+// WithTakedownReserve returns the context of an upload that records a removal, and so is not refused earlier.
+func WithTakedownReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, takedownReserveContextKey{}, true)
+}
+
 func WithNewUploadHeader(ctx context.Context) context.Context {
+	if ctx.Value(takedownReserveContextKey{}) != nil {
+		return ctx
+	}
 	return metadata.AppendToOutgoingContext(ctx, newUploadHeader, "1")
 }
 

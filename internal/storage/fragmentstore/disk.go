@@ -50,6 +50,8 @@ type disk struct {
 	lock       atomic.Pointer[io.Closer]
 	totalBytes atomic.Int64
 	freeBytes  atomic.Int64 // above the reserve, outside the arena; negative when the reserve is in use
+	// removalBytes is the part of the reserve that the copies of WithReserve may use.
+	removalBytes atomic.Int64
 	// unwrittenBytes are subtracted from freeBytes, but not yet from the file system's free space.
 	unwrittenBytes atomic.Int64
 	failure        atomic.Pointer[error] // why writes fail
@@ -217,10 +219,9 @@ func (d *disk) measureSpace() error {
 	if err != nil {
 		return err
 	}
-	reserve := d.store.config.ReserveBytes
-	if reserve == 0 {
-		reserve = min(totalBytes/50, 4<<30)
-	}
+	defaultReserve := min(totalBytes/50, 4<<30)
+	reserve := cmp.Or(d.store.config.ReserveBytes, defaultReserve)
+	d.removalBytes.Store(reserve - min(reserve, defaultReserve)/2)
 	d.totalBytes.Store(totalBytes)
 	d.freeBytes.Store(freeBytes - reserve - unwrittenBytes)
 	return nil

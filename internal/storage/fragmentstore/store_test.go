@@ -318,6 +318,18 @@ func TestReserveIsKeptFree(t *testing.T) {
 	require.NoError(t, newWholeCopy().writeTo(store))
 }
 
+func TestRemovalUsesHalfOfTheReserve(t *testing.T) {
+	fileSystem := faultfs.New()
+	fileSystem.SetFreeBytes(faultfs.TotalBytes/100 + 1000)
+	store, ctx, written := openStore(t, fileSystem), fragmentstore.WithReserve(t.Context()), newWholeCopy()
+	_, err := store.Create(ctx, written.Identity, 1001, "")
+	require.ErrorIs(t, err, fragmentstore.ErrNoSpace)
+	writer, err := store.Create(ctx, written.Identity, 0, "")
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, written.writeBlocks(writer))
+}
+
 func TestHungWriteFailsItsDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := faultfs.New()

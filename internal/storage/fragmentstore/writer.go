@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/storage/arena"
@@ -42,6 +43,7 @@ type Writer struct {
 	temporaryName  string // never changes
 	temporaryPath  string // empty once the file is renamed or removed
 	expectedBytes  int64
+	mayUseReserve  bool
 	modifiedAt     time.Time // of the file, unless it is zero
 	allocatedBytes atomic.Int64
 	writtenBytes   atomic.Int64
@@ -58,6 +60,13 @@ type Slot struct {
 	length      int
 }
 
+type reserveContextKey struct{}
+
+// WithReserve returns a context in which Create accepts a copy on a full disk, because it records a removal that frees space.
+func WithReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveContextKey{}, true)
+}
+
 // Create starts a copy on a writable disk with room for expectedBytes: the one whose path is
 // preferredDisk, if possible. The caller must close it. A read replica must not exceed expectedBytes, unless that is 0.
 func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int64, preferredDisk string) (*Writer, error) {
@@ -72,7 +81,7 @@ func (s *Store) createWriter(ctx context.Context, identity Identity, expectedByt
 	if err := video.ValidateStoredID(identity.VideoID); err != nil {
 		return nil, err
 	}
-	writer := &Writer{store: s, header: header{Identity: identity}, expectedBytes: expectedBytes}
+	writer := &Writer{store: s, header: header{Identity: identity}, expectedBytes: expectedBytes, mayUseReserve: ctx.Value(reserveContextKey{}) != nil}
 	writer.temporaryName = fmt.Sprintf("%s.%016x%s", identity.Key, rand.Uint64(), temporarySuffix)
 	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
 	s.mutex.Lock()
@@ -99,7 +108,10 @@ func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err erro
 			}
 			w.disk, err = w.store.selectDisk(w.header.Key, expectedBytes, preferredDisk)
 		}
-		if err != nil {
+		if err != nil && w.mayUseReserve {
+			w.disk = w.store.findDiskWithReserve(expectedBytes)
+		}
+		if w.disk == nil {
 			return err
 		}
 		path := filepath.Join(w.disk.directory, w.temporaryName)
@@ -162,6 +174,17 @@ func (s *Store) selectDisk(key video.CopyKey, expectedBytes int64, preferredDisk
 	return selected, nil
 }
 
+// findDiskWithReserve returns a working disk with expectedBytes left of its removalBytes, or nil.
+func (s *Store) findDiskWithReserve(expectedBytes int64) *disk {
+	for _, disk := range s.disks {
+		state := disk.getStatus().State
+		if (state == api.DiskHealthy || state == api.DiskFull) && disk.failure.Load() == nil && disk.freeBytes.Load()+disk.removalBytes.Load() > expectedBytes {
+			return disk
+		}
+	}
+	return nil
+}
+
 // Context ends when the copy is deleted, a write fails, or the context given to Create ends.
 func (w *Writer) Context() context.Context { return w.ctx }
 
@@ -219,7 +242,7 @@ func (w *Writer) writeRange(data []byte, fileOffset int64) error {
 	if fileOffset+int64(len(data)) > w.allocatedBytes.Load() { // allocateThrough has charged its own range.
 		w.disk.unwrittenBytes.Add(int64(len(data)))
 		defer w.disk.unwrittenBytes.Add(-int64(len(data)))
-		if w.disk.freeBytes.Add(-int64(len(data))) < 0 {
+		if freeBytes := w.disk.freeBytes.Add(-int64(len(data))); freeBytes < 0 && (!w.mayUseReserve || freeBytes+w.disk.removalBytes.Load() < 0) {
 			w.makeRoom()
 		}
 	}
