@@ -23,18 +23,25 @@ Only the last was built.
 - A plan of members takes no step until most storage nodes have stored its revision in the same file.
 - After a restart of all voters, the shard elects a leader and refuses clients. Its revision cannot advance meanwhile, because the catalog has no leases.
   It opens once a majority of the active storage nodes has answered, none knows a later commit, and each planned member that is not yet a voter answers. The last covers a disk from between two steps.
-- A voter that has served since its process started confirms the others, so only a restart of all of them needs storage nodes.
+- Each replica compares itself, and a follower also waits for a confirmed voter. Only a copy from a confirmed shard needs no comparison.
+- Before a replica starts from its own disk, it makes the running voters unconfirmed too. One of them may lag, and would win the election against old disks.
+- The comparison includes the other shards that restart, by the commit in their status, and the controller's fence.
+- Each poll of the controller has the revision of the registry, which the node stores as a commit. So a disk that lacks a node, a drain or a rebuild is refused.
+- A node that has not answered is asked until it does, also after further restarts. By then the revisions have been used again, so the node reports the age of each commit, on its own clock.
+  A commit that arrived before the comparison, and exceeds the revision of then, is of a lost history. The member begins a rebuild, because no disk has the writes of both histories.
 - The members call the nodes, which answer before they have indexed their disks. A starting node also calls the members, because its address may have changed.
 - A node of v0.7.0 counts as having answered, so no format level is needed.
-- An old history has held an election, so its term may be the highest. A file marks an unconfirmed replica, which counts as empty beside a later configuration.
+- An old history has held an election, so its term may be the highest. A file marks an unconfirmed replica, and has the end of the newest log before that election.
+  The replica stops and counts as empty beside a later configuration, beside a longer log of the same term, and once it has been refused, beside any later log.
 - A closed, restoring or never used shard skips the comparison. Its rebuild reads every marker anyway.
 
 **Why a majority.** All but 4 nodes would be exact for every write, but 1,800 servers rarely return with only 4 missing. A majority is exact for the plan, and in a cluster of 12 nodes for each write on 6 of them, where 8 is the usual least.
-In a large cluster, a disk that lacks exactly one write passes if all of its nodes are in the half that has not answered.
+In a large cluster, a disk that lacks exactly one write passes until one of that write's nodes answers.
 
 ## Costs
 
-- A catalog whose members all restart stays closed while half of the storage nodes are down. `vodstore catalog recover` ends that wait, and a rebuild follows.
+- A shard whose majority restarts stays closed while half of the storage nodes are down. `vodstore catalog recover` ends that wait, and a rebuild follows.
+- While a storage node is down, a restart takes 0.5 s longer, in which the replica waits for a slow answer.
 - If the replicas that count as empty leave no majority, the later members also need `vodstore catalog recover`.
 
 ## Wrong guesses
@@ -46,7 +53,13 @@ In a large cluster, a disk that lacks exactly one write passes if all of its nod
   - A storage node vouches for no read from over a second before the video's last write arrived. A restart of all members takes at least that second.
   - The cursor in the log of removals is the revision and checksum of its last entry, and each poll requires that entry.
 
+- Late reports were first to be compared with the present revision. The controller's heartbeats raise that of shard 0 twice a second, so it soon passes any lost commit.
+- The poll was first to carry a registration's `Revision`. That is a time, and no revision of the shard.
+
 ## What remains
 
-Such a disk still loses those commits unnoticed, as a restore does. The audit repairs the moves, and `vodstore catalog rebuild` finds them at once.
+A disk that lacks only premieres and moves loses them unnoticed, as a restore does. The audit repairs the moves, since [no file is deleted on the word of an intent](verified-deletion.md).
 Recording every commit would need a write on each storage node for each heartbeat of the controller.
+
+If old disks wait for the storage nodes, and so have not been refused, and a present disk has had an election since their snapshot, that disk is replaced by a copy of the old history.
+Nothing tells it from a replica that was confirmed first. The catalog still stays closed, and needs a forced recovery.

@@ -15,7 +15,9 @@ The restored records name the five corrupt files, and the five repaired files ar
 | The old home of a move or repair | The new home | Correct: the target verifies every block before it writes it, and fsyncs before the commit |
 | The earlier file of a key that is written again | The new file | Correct, for the same reason |
 | A replaced version at its expiry | No other copy | After a restore, it may be the target of a rollback that the backup lacks. Expiry now waits while deletion is suspended |
-| A deleted version, an aborted upload or copy, a file with a tombstone, a `.tmp` file | No other copy | Correct: each needs positive evidence |
+| The copy of an aborted intent | Its fragment's home | Checked nothing, although an [old disk](old-catalog-disks.md) has the intents of committed moves. It now verifies the home, unless the copy is absent |
+| An expired upload | No other copy | An old disk has the intents of committed uploads. The expiry now waits while over 4 of the upload's nodes are absent |
+| A deleted version, an aborted upload, a file with a tombstone, a `.tmp` file | No other copy | Correct: each needs positive evidence |
 
 ## Deletions that fail
 

@@ -77,7 +77,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, w
 	})
 	l.planning.repairer = l.repairer
 	l.collector = gc.New(gc.Config{
-		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
+		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, AbortCopy: l.abortCopy, ForgetVersion: observer.ForgetVersion,
 		DeletedCopies: metrics.deletedCopies, TombstoneRetention: settings.TombstoneRetention,
 		GetAuditTimes: func() registry.AuditTimes { return l.auditor.GetReport().AuditTimes },
 	})
@@ -121,7 +121,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 		onComplete := sync.OnceFunc(func() { startLoops(l.repairer.Run, l.auditor.Run, l.publisher.Run, l.replicas.Run) })
 		group.Go(func() { l.rebuilder.Run(ctx, onComplete) })
 	})
-	l.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
+	watcher := l.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
 		l.markers.SetNodes(nodes)
 		for _, added := range l.fleet.SetNodes(ctx, nodes) {
 			group.Go(func() { l.fleet.RunPolls(added, l.repairer.ReportDamaged) })
@@ -135,9 +135,19 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 			}
 		}
 		startComponents()
-	}).Run(ctx)
+	})
+	l.fleet.GetRegistryRevision = watcher.GetRevision
+	watcher.Run(ctx)
 	group.Wait()
 	return context.Cause(ctx)
+}
+
+func (l *leader) abortCopy(ctx context.Context, intent catalog.CopyIntent) error {
+	needsAudit, err := l.mover.AbortCopy(ctx, intent)
+	if needsAudit {
+		l.auditor.RequestAudit()
+	}
+	return err
 }
 
 func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayReport) {

@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // A restored record names 5 corrupt homes whose repaired copies it does not know.
@@ -35,4 +37,21 @@ func TestExtraCopyIsKeptWhileItsHomeIsCorrupt(t *testing.T) {
 	require.ErrorContains(t, term.mover.RemoveExtra(t.Context(), record.Reference(), extras[0]), "its home is corrupt")
 	require.NoError(t, term.mover.RemoveExtra(t.Context(), record.Reference(), extras[1]))
 	require.Equal(t, extras[:1], c.getPlacement(record).Extras)
+}
+
+// The catalog is from a moment during 5 moves, which were completed later: it has their intents, and names the deleted homes.
+func TestCopiesOfIntentsReplaceMissingHomes(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 18, 1)
+	record := c.upload("pilot", 1)
+	former := c.newIdleLeader()
+	for _, home := range record.Homes[:5] {
+		moved := video.Copy{Node: home.Node + 12, Fragment: home.Fragment, ID: video.NewCopyID()}
+		_, results, err := former.catalog.EditPlacement(t.Context(), record.Reference(), []catalog.Edit{{Kind: catalog.BeginCopy, Copy: moved}}, 0)
+		require.NoError(t, errors.Join(append(results, err)...))
+		delete(c.getNode(home.Node).isCorrupt, home.Key(record.Version))
+		c.getNode(moved.Node).isCorrupt[moved.Key(record.Version)] = false
+	}
+	c.startLeader()
+	c.waitUntilConverged(0)
 }

@@ -30,6 +30,7 @@ func (s *server) handleMarkerProcedures() {
 	handleProcedure(s, control.ListRemovals, s.listRemovals)
 	handleProcedure(s, control.NotifyDrained, s.handleDrainedNotice)
 	handleProcedure(s, control.WriteRoster, s.markers.WriteRoster)
+	handleProcedure(s, control.RecordRetirements, s.markers.RecordRetirements)
 	handleProcedure(s, control.DescribeCopy, s.describeCopy)
 	handleProcedure(s, control.RecordCommit, s.markers.RecordCommit)
 	control.GetLastCommits.Handle(s.Mux, s.getLastCommits)

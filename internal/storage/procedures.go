@@ -87,6 +87,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 			return nil, err
 		}
 		s.wasPolled.Store(true)
+		s.markers.ObserveCommit(control.Commit{Incarnation: poll.Fence.Incarnation, Revision: poll.RegistryRevision})
 	}
 	if poll.ClusterTime != 0 && poll.Node.Mode != cluster.ModeRetired { // Without the cluster's time, no marker expires before a salvage.
 		s.markers.SetClusterTime(time.Unix(poll.ClusterTime, 0))

@@ -71,19 +71,20 @@ func (s *server) isServedElsewhere(ctx context.Context, stored cluster.Node) boo
 	return err == nil
 }
 
-// keepRegistration registers the node again after a duplicate has exited that took its name while
-// the node was paused or cut off, and after the catalog has lost its registration.
-func (s *server) keepRegistration(ctx context.Context) {
+// keepRegistration registers the node again after a duplicate has exited that took its name while the node was paused or cut
+// off, after the catalog has lost its registration, and in each later incarnation, which may have an older zone or format level.
+func (s *server) keepRegistration(ctx context.Context, incarnation uint64) {
 	for interval := minRegistrationCheckInterval; wait.Sleep(ctx, interval); {
 		next := minRegistrationCheckInterval
-		if !s.wasPolled.Swap(false) {
-			if !s.needsRegistration(ctx) {
-				next = min(2*interval, maxRegistrationCheckInterval)
-			} else if _, _, err := s.register(ctx); err != nil {
+		if wasPolled := s.wasPolled.Swap(false); wasPolled && s.getIncarnation() > incarnation || !wasPolled && s.needsRegistration(ctx) {
+			incarnation = s.getIncarnation()
+			if _, _, err := s.register(ctx); err != nil {
 				s.Logger.Error("another process has taken this node's name", "error", err)
 			} else {
 				s.Ready.Store(ctx.Err() == nil)
 			}
+		} else if !wasPolled {
+			next = min(2*interval, maxRegistrationCheckInterval)
 		}
 		interval = next
 	}
@@ -108,7 +109,10 @@ func (s *server) needsRegistration(ctx context.Context) bool {
 	} else if errors.Is(err, kv.ErrNotFound) && !own.IsLeaving() {
 		fence, err := client.GetFence(ctx)
 		retired, _ := client.ListRetiredNodes(ctx) // The next check repeats a failure.
-		return retired.Contains(own.ID) || err == nil && fence.Incarnation != incarnation
+		lastID, counterErr := client.GetLastNodeID(ctx)
+		// A catalog that has nodes, but has never assigned this ID, is on old disks. The registration begins its rebuild.
+		isUnassigned := counterErr == nil && lastID > 0 && lastID < own.ID
+		return retired.Contains(own.ID) || isUnassigned || err == nil && fence.Incarnation != incarnation
 	}
 	return err == nil && (stored.Address != s.Address || stored.ID < own.ID)
 }

@@ -250,8 +250,9 @@ func (s *server) maintain(ctx context.Context) {
 		go s.maintainDisk(ctx, diskIndex)
 	}
 	go s.markers.Run(ctx)
-	go s.keepRegistration(ctx)
+	go s.keepRegistration(ctx, s.getIncarnation())
 	go wait.Repeat(ctx, directoryRecordInterval, func() { _ = s.recordDirectories(ctx) }) // The next call repeats what fails.
+	go wait.Repeat(ctx, commitReportInterval, func() { s.markers.SaveObservedCommit(ctx) })
 	go s.maintainWindows(ctx)
 	go wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	context.AfterFunc(ctx, func() { s.Ready.Store(false) })

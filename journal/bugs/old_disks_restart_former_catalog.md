@@ -20,3 +20,17 @@ For a catalog that grew from one member, one restored disk suffices.
 | A change waits until `identity.json` is edited | The same snapshot defeats it. |
 | Gateways announce the members that they know | They forget them in a restart. |
 | A leader closes its shard when it sees a newer committed configuration | It acts only once a later member runs. |
+
+## Late and added storage nodes
+
+**Found by** the black-box check of the operator's tools for metadata.
+
+**Symptom.** Acknowledged uploads got 404 with health `ok`, if the nodes that knew them started 15 s late, or had been added after the snapshot.
+
+**Cause.** The members asked only the nodes of the old registry, and ignored every answer after the majority's.
+
+**Fix.** The earlier nodes know the revision of the registry, so a disk that lacks a node is refused. A late node's commit begins a rebuild, as does the registration of a running node whose ID the catalog has never assigned.
+
+**Test.** `TestLateStorageNodesRevealOldDisks`, `TestDisksThatLackOnlyAnElectionOrANodeAreRefused` and `TestOrdinaryRestartOpensWithoutFourNodesAndNeedsNoRebuild`.
+
+**Cost.** The old state is served until the first late node answers. Each member calls a node that has been down since the restart once a second. The file `commits` uses its spare 8 bytes.

@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
@@ -29,6 +30,13 @@ func startInstallation(t *testing.T, ids ...string) *installation {
 		i.uploadVideo(id)
 	}
 	return i
+}
+
+// waitForRosterLimit returns after the last change of a new cluster's registry, which an earlier disk would lack.
+func (i *installation) waitForRosterLimit() {
+	i.waitUntil(func(t *assert.CollectT) {
+		require.NotZero(t, markerlog.New(i.GetProcess("storage-0").DataDirectory).ReadRoster().Limit)
+	})
 }
 
 // saveDisk restarts the first member. The result restarts it again, on the disk that it had.
@@ -90,6 +98,7 @@ func TestOldDiskIsRefusedBeforeAndAfterThePlanOfMembers(t *testing.T) {
 	for name, expectedMessage := range map[string]string{"before the plan": oldDisksMessage, "after the plan": "was being added"} {
 		t.Run(name, func(t *testing.T) {
 			i := startInstallation(t, "first")
+			i.waitForRosterLimit()
 			change, storageNames := api.CatalogMembersChange{Add: i.startJoiners(2)}, i.ListNames(cluster.RoleStorage)
 			var rollBack func()
 			if name == "before the plan" {
@@ -100,7 +109,7 @@ func TestOldDiskIsRefusedBeforeAndAfterThePlanOfMembers(t *testing.T) {
 				i.Kill(name)
 			}
 			require.NoError(t, i.newClient().ChangeCatalogMembers(t.Context(), change))
-			i.waitForLog(memberName, "7 of the first 12 storage nodes have failed")
+			i.waitForLog(memberName, "7 of 12 storage nodes have failed")
 			members, err := i.newClient().GetCatalogMembers(t.Context())
 			require.NoError(t, err)
 			require.Contains(t, members.PendingSteps, "shard 0: waiting for a majority of the storage nodes to record the plan")

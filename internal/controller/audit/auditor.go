@@ -213,7 +213,7 @@ func (a *Auditor) prepareScan(ctx context.Context, view *health.View, isFull boo
 	})
 	loop.LogFailure(ctx, a.config.Logger, "reading an inventory", err)
 	scan := &catalogScan{
-		catalog: a.config.Catalog.Catalog, isFull: isFull, comparison: comparison, repairs: a.config.Repairer.StartScan(view, rebalancer),
+		catalog: a.config.Catalog.Catalog, collector: a.config.Collector, isFull: isFull, comparison: comparison, repairs: a.config.Repairer.StartScan(view, rebalancer),
 		drains: map[video.NodeID]*DrainProgress{}, retiredVersions: map[video.NodeID][]video.Reference{}, deletedCopies: map[video.NodeID][]video.CopyKey{},
 	}
 	for _, server := range view.Registered {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sovira/vodstore/internal/controller/gc"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/controller/repair"
@@ -23,7 +24,8 @@ type DrainProgress struct {
 
 // catalogScan is one pass over every shard. It serves all audited and draining nodes at once.
 type catalogScan struct {
-	catalog *catalog.Catalog
+	catalog   *catalog.Catalog
+	collector *gc.Collector
 	// nodes selects the records to read, unless isFull selects all.
 	nodes      []video.NodeID
 	isFull     bool
@@ -108,7 +110,7 @@ func (s *catalogScan) scanIntents(ctx context.Context, shardIndex int) error {
 	err := s.catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 		s.comparison.keepIntentsOpen(reference.Version, intent.Copies)
 		s.recordCopies(reference.Version, intent.Copies, func(drain *DrainProgress) {
-			if drain.IntentCount++; intent.Deadline.Sub(s.catalog.Now()) < catalog.OverdueUploadMargin {
+			if drain.IntentCount++; intent.Deadline.Sub(s.catalog.Now()) < catalog.OverdueUploadMargin && s.collector.CanExpireUpload(intent) {
 				s.overdueUploads = append(s.overdueUploads, reference)
 			}
 		})

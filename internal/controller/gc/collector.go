@@ -42,8 +42,9 @@ type Config struct {
 	Catalog *catalog.Leadership
 	Fleet   *health.Fleet
 	Logger  *slog.Logger
-	// IsCopyActive reports whether the mover is working on an intent. All others are aborted.
+	// IsCopyActive reports whether the mover is working on an intent. All others are passed to AbortCopy.
 	IsCopyActive func(catalog.CopyIntent) bool
+	AbortCopy    func(context.Context, catalog.CopyIntent) error
 	// ForgetVersion receives each removed version whose files have been collected.
 	ForgetVersion      func(video.Version)
 	DeletedCopies      prometheus.Counter
@@ -153,7 +154,7 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	aborts.SetLimit(loop.ConcurrentCalls)
 	err = c.config.Catalog.ScanCopyIntents(ctx, shardIndex, func(intent catalog.CopyIntent) error {
 		if !c.config.IsCopyActive(intent) {
-			aborts.Go(func() error { return schema.SkipDecodeError(ctx, c.config.Catalog.AbortCopy(ctx, intent)) })
+			aborts.Go(func() error { return schema.SkipDecodeError(ctx, c.config.AbortCopy(ctx, intent)) })
 		}
 		return nil
 	})

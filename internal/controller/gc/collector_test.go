@@ -41,6 +41,8 @@ type fixture struct {
 	network        memorynet.Network
 	catalog        *catalog.Catalog
 	collector      *gc.Collector
+	fleet          *health.Fleet
+	servers        []*health.PolledServer
 	failsDeletions atomic.Bool
 	// refusingNodeCount nodes store no markers.
 	refusingNodeCount atomic.Uint32
@@ -96,13 +98,23 @@ func (f *fixture) startCollector(nodes []cluster.Node) {
 	leadership, err := f.catalog.Campaign(f.Context(), cluster.Node{Name: "controller"})
 	require.NoError(f, err)
 	fleet := health.NewFleet(time.Hour, &pause.Clock{}, leadership.Fence, f.network.NewClient(), logger)
-	fleet.SetNodes(f.Context(), nodes)
+	f.fleet, f.servers = fleet, fleet.SetNodes(f.Context(), nodes)
+	f.recordPolls(f.servers, nil)
 	f.collector = gc.New(gc.Config{
 		Catalog: leadership, Fleet: fleet, Logger: logger, TombstoneRetention: 90 * time.Minute,
-		IsCopyActive: func(catalog.CopyIntent) bool { return false }, ForgetVersion: func(video.Version) {},
+		IsCopyActive: func(catalog.CopyIntent) bool { return false }, AbortCopy: leadership.AbortCopy, ForgetVersion: func(video.Version) {},
 		DeletedCopies: prometheus.NewCounter(prometheus.CounterOpts{Name: "deleted"}),
 	})
 	go f.collector.Run(f.Context())
+}
+
+// recordPolls records enough polls with the result err to change the levels of servers.
+func (f *fixture) recordPolls(servers []*health.PolledServer, err error) {
+	for _, server := range servers {
+		for f.fleet.RecordPoll(server, health.PollResult{Err: err}).Level == health.Up != (err == nil) {
+			time.Sleep(health.PollInterval)
+		}
+	}
 }
 
 func (f *fixture) beginUpload(id string) *video.Record {
@@ -167,6 +179,17 @@ func TestOnlyAnUploadThatIsNotRenewedIsAborted(t *testing.T) {
 		require.NoError(f, catalogtest.CommitIntent(f.Context(), f.catalog, renewed, retention))
 		require.ErrorIs(f, catalogtest.CommitIntent(f.Context(), f.catalog, abandoned, retention), catalog.ErrUploadAborted)
 		require.True(f, f.isDeletedAfter(0, abandoned))
+	})
+}
+
+// The catalog may have restarted on old disks, and only the absent nodes may know that the upload was committed.
+func TestUploadIsNotAbortedWhileFiveOfItsNodesAreDown(t *testing.T) {
+	runWithCollector(t, func(f *fixture) {
+		f.recordPolls(f.servers[:5], health.ErrNodeDown)
+		abandoned := f.beginUpload("abandoned")
+		require.False(f, f.isDeletedAfter(10*time.Minute, abandoned))
+		f.recordPolls(f.servers[:1], nil)
+		require.True(f, f.isDeletedAfter(collectionTime, abandoned))
 	})
 }
 

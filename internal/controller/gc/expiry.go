@@ -11,6 +11,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
@@ -50,7 +51,7 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	updates.SetLimit(loop.ConcurrentCalls)
 	uploadsErr := c.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 		entryCount++
-		if intent.Deadline.Before(now) {
+		if intent.Deadline.Before(now) && c.CanExpireUpload(intent) {
 			if intent.State == catalog.UploadPending {
 				c.config.Logger.Warn("aborting an upload that its gateway has not renewed", "video_id", reference.ID, "version", reference.Version, "deadline", intent.Deadline)
 			}
@@ -111,6 +112,18 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		entryCount += deletionCount
 	}
 	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, changesErr, updates.Wait())
+}
+
+// CanExpireUpload reports whether too few of the intent's nodes are absent to hide the marker of a commit, which a catalog on
+// old disks lacks. The members compare a node that is up with the catalog, and the operator has given up a leaving one.
+func (c *Collector) CanExpireUpload(intent catalog.UploadIntent) bool {
+	view, absentCount := c.config.Fleet.GetView(), 0
+	for _, intended := range intent.Copies {
+		if server := view.Get(intended.Node); server.Name != "" && !server.IsUp() && !server.IsLeaving() {
+			absentCount++
+		}
+	}
+	return absentCount <= markers.MaxUnreadNodes
 }
 
 // getOldestAuditTime returns the time, at most now, by which tombstones and deletions expire. A node that has been

@@ -42,6 +42,9 @@ func (f *Fleet) pollServer(ctx context.Context, server *Server) PollResult {
 	if f.GetClusterTime != nil {
 		poll.ClusterTime = f.GetClusterTime().Unix()
 	}
+	if f.GetRegistryRevision != nil {
+		poll.RegistryRevision = f.GetRegistryRevision()
+	}
 	status, err := control.PollStorage.Call(ctx, f.client, server.Address, poll)
 	if err != nil {
 		return PollResult{Err: err}

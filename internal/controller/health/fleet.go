@@ -42,6 +42,8 @@ type PolledServer struct {
 type Fleet struct {
 	// GetClusterTime, if set before the first view, replaces the wall clock for the end of a maintenance.
 	GetClusterTime func() time.Time
+	// GetRegistryRevision, if set before the first poll, supplies control.StoragePoll.RegistryRevision.
+	GetRegistryRevision func() int64
 
 	repairDelay time.Duration // of running time, like settleDelay
 	clock       *pause.Clock

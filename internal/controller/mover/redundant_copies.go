@@ -6,11 +6,14 @@ import (
 	"fmt"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// An unreferenced or extra copy may be the only intact instance of its fragment, so it is retired
+// An unreferenced, extra or intended copy may be the only intact instance of its fragment, so it is retired
 // only after every block of that fragment's home has been verified (journal/verified-deletion.md).
 // A read replica stands for no fragment and never counts for durability, so it needs no verification.
 
@@ -49,6 +52,32 @@ func (m *Mover) RetireUnreferencedCopies(ctx context.Context, placement *video.P
 		}
 	}
 	return nil
+}
+
+// AbortCopy ends an intent that is not active, and retires its copy if that is absent or redundant. needsAudit means that
+// the copy may remain unreferenced on a node that is not down. A node that is down is audited at its return.
+func (m *Mover) AbortCopy(ctx context.Context, intent catalog.CopyIntent) (needsAudit bool, err error) {
+	placement, err := m.LoadVersion(ctx, intent.Reference)
+	isRedundant := errors.Is(err, kv.ErrNotFound) || intent.Copy.IsReplica()
+	if !isRedundant && err != nil {
+		return false, err
+	}
+	isAvailable := m.config.Fleet.GetView().Get(intent.Copy.Node).IsAvailable()
+	if isRedundant || isAvailable && (m.isAbsent(ctx, intent) || m.verifyHome(ctx, placement, intent.Copy) == api.CopyHealthy) {
+		return false, m.config.Catalog.AbortCopy(ctx, intent)
+	}
+	return isAvailable, m.config.Catalog.ReleaseCopy(ctx, intent)
+}
+
+// isAbsent reports whether the node of intent says that it lacks the copy, as after most failed pulls.
+func (m *Mover) isAbsent(ctx context.Context, intent catalog.CopyIntent) bool {
+	view := m.config.Fleet.GetView()
+	if diskCount, _ := view.CountUnavailableDisks(view.Get(intent.Copy.Node)); diskCount > 0 { // The index may lack its files.
+		return false
+	}
+	request := &control.VerifyRequest{Key: intent.Copy.Key(intent.Reference.Version), PresenceOnly: true, IndexOnly: true}
+	result, err := health.Call(ctx, m.config.Fleet, intent.Copy.Node, health.PollTimeout, control.VerifyCopy, request)
+	return err == nil && result.Missing
 }
 
 // RemoveExtra retires extra, or returns an error if its home is not intact.

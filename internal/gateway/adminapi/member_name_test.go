@@ -16,7 +16,7 @@ import (
 
 func TestStorageNodeWithTheNameOfAMemberCanBeRemoved(t *testing.T) {
 	identity := credentials.Identity{Members: []credentials.Member{{Name: "host"}}}
-	server := &Server{Catalog: memoryetcd.Start(t, 1).Connect(), Node: &node.Node{Credentials: &credentials.Credentials{Identity: identity}}}
+	server := &Server{Catalog: memoryetcd.Start(t, 1).Connect(), Node: &node.Node{Logger: slog.New(slog.DiscardHandler), Credentials: &credentials.Credentials{Identity: identity}}}
 	_, _, err := server.Catalog.JoinCluster(t.Context(), cluster.Node{Name: "host", Role: cluster.RoleStorage, Address: "host:7004"}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	setDrained := func(registered *cluster.Node) error {

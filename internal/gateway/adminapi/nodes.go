@@ -72,6 +72,7 @@ func (s *Server) RemoveNode(writer http.ResponseWriter, request *http.Request) e
 	target, err := s.Catalog.GetNode(request.Context(), name)
 	if errors.Is(err, kv.ErrNotFound) {
 		if err = s.removeUnreadNode(request.Context(), name); err == nil {
+			s.recordRetirements(request.Context())
 			writer.WriteHeader(http.StatusNoContent)
 		} else if errors.Is(err, kv.ErrNotFound) && s.isMetadataMember(name) {
 			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which only vodstore catalog members removes", name)
@@ -90,10 +91,13 @@ func (s *Server) RemoveNode(writer http.ResponseWriter, request *http.Request) e
 		}
 		return nil
 	})
-	if err == nil {
-		writer.WriteHeader(http.StatusNoContent)
+	if err != nil {
+		return err
+	} else if target.Role == cluster.RoleStorage {
+		s.recordRetirements(request.Context())
 	}
-	return err
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // removeUnreadNode requires complete repair instead of a drain, since an operator destroys a removed node.

@@ -22,7 +22,7 @@ const MaxEditCount = 100
 var ErrEditConflict = errors.New("placement conflict")
 
 // CopyIntent is registered before a storage node is asked to create Copy. It ends in the
-// transaction that either references or retires the copy.
+// transaction that references, retires or releases the copy.
 type CopyIntent struct {
 	Reference video.Reference
 	Copy      video.Copy
@@ -200,16 +200,26 @@ func replaceExtras(reference video.Reference, extras []video.Copy) clientv3.Op {
 	return clientv3.OpDelete(schema.FormatExtrasKey(reference, 0))
 }
 
-// AbortCopy retires the copy if its intent still exists, after which it can never be committed.
+// AbortCopy retires the copy if its intent still exists, after which it can never be committed. The caller must
+// have verified that the copy is redundant: a catalog on old disks has the intents of copies that were committed later.
 func (l *Leadership) AbortCopy(ctx context.Context, intent CopyIntent) error {
+	return l.endCopyIntent(ctx, intent, putRetirement(Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: l.Now()}))
+}
+
+// ReleaseCopy is AbortCopy without the retirement. An audit then finds the file unreferenced.
+func (l *Leadership) ReleaseCopy(ctx context.Context, intent CopyIntent) error {
+	return l.endCopyIntent(ctx, intent)
+}
+
+func (l *Leadership) endCopyIntent(ctx context.Context, intent CopyIntent, operations ...clientv3.Op) error {
 	shard, key := l.getShard(intent.Reference.ID), intent.formatKey()
+	operations = append(operations, clientv3.OpDelete(key))
 	return l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
 		revision, err := shard.ReadValue(ctx, key, &CopyIntent{})
 		if err != nil || revision == 0 {
 			return nil, err
 		}
-		retirement := Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: l.Now()}
-		return &change{conditions: []clientv3.Cmp{kv.HasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
+		return &change{conditions: []clientv3.Cmp{kv.HasRevision(key, revision)}, operations: operations}, nil
 	})
 }
 

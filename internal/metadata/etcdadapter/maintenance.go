@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -36,12 +37,13 @@ func (s *Server) isInTakedownReserve() bool {
 }
 
 // ClearQuotaAlarm lets writes resume once this replica, which had exceeded the quota, has been
-// defragmented by a restart.
+// defragmented by a restart. The leader also clears the alarm of a removed replica, which nobody else would.
 func (s *Server) ClearQuotaAlarm(ctx context.Context) (err error) {
 	alarms := s.etcd.Alarms()
 	s.isOverQuota.Store(s.isInTakedownReserve() || slices.ContainsFunc(alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }))
 	for _, alarm := range alarms {
-		if alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(s.etcd.MemberID()) && s.etcd.Backend().Size() < QuotaBytes*9/10 {
+		isOrphaned := s.etcd.Leader() == s.etcd.MemberID() && s.etcd.Cluster().Member(types.ID(alarm.MemberID)) == nil
+		if alarm.Alarm == pb.AlarmType_NOSPACE && (isOrphaned || alarm.MemberID == uint64(s.etcd.MemberID()) && s.etcd.Backend().Size() < QuotaBytes*9/10) {
 			ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 			_, err = s.etcd.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
 			cancel()

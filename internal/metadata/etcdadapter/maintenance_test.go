@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
@@ -33,4 +34,16 @@ func TestNearlyFullShardRefusesUploadsButNotDeletes(t *testing.T) {
 	}
 	require.ErrorContains(t, catalogtest.Commit(ctx, store, catalogtest.NewRecord("sequel", 1)), "space exceeded")
 	require.NoError(t, store.DeleteVideo(ctx, "pilot"))
+}
+
+func TestAlarmOfARemovedMemberIsCleared(t *testing.T) {
+	server, ctx := startConfiguredServer(t, newTestConfig(t)), t.Context()
+	const removedID = 7
+	_, err := server.etcd.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: removedID, Alarm: pb.AlarmType_NOSPACE})
+	require.NoError(t, err)
+	_, err = server.NewLocalClient().Put(ctx, "key", "value")
+	require.ErrorContains(t, err, "space exceeded")
+	require.NoError(t, server.ClearQuotaAlarm(ctx))
+	_, err = server.NewLocalClient().Put(ctx, "key", "value")
+	require.NoError(t, err)
 }

@@ -36,6 +36,7 @@ func (e Editor) GetMembers(ctx context.Context) (*api.CatalogMembers, error) {
 	if err != nil {
 		return nil, err
 	}
+	survey.Extend(ctx, e.Client, plan.LastRemoved)
 	return Describe(plan, survey), nil
 }
 
@@ -58,6 +59,7 @@ func (e Editor) ChangeMembers(ctx context.Context, change api.CatalogMembersChan
 		if err != nil {
 			return nil, err
 		}
+		survey.Extend(ctx, e.Client, plan.LastRemoved)
 		previous := schema.EncodeValue(plan)
 		added, err := plan.applyChange(change, survey)
 		if err != nil {
@@ -79,8 +81,11 @@ func (e Editor) ChangeMembers(ctx context.Context, change api.CatalogMembersChan
 // applyChange returns the members that were not in the plan.
 func (p *Plan) applyChange(change api.CatalogMembersChange, survey *kv.Survey) (added []credentials.Member, err error) {
 	holders := credentials.MergeMembers(p.Members, survey.ListMembers())
+	var removed []credentials.Member
 	for _, name := range change.Remove {
 		if index := credentials.FindMember(p.Members, name); index >= 0 {
+			removed = append(removed, p.Members[index])
+			p.LastRemoved = removed
 			p.Members, p.RemovedNames = slices.Delete(p.Members, index, index+1), append(p.RemovedNames, name)
 		} else if !slices.Contains(p.RemovedNames, name) {
 			return nil, api.NewProblem(http.StatusNotFound, "%.80q is no metadata member", name)

@@ -22,6 +22,8 @@ type Plan struct {
 	Shards       [][]string // the names of each shard's voters
 	// RemovedNames let a removal be repeated.
 	RemovedNames []string
+	// LastRemoved are the members of the last removal, whose deletion of their replicas is the last step.
+	LastRemoved []credentials.Member `cbor:",omitempty"`
 	// IsUnrecorded defers the steps until the storage nodes have stored the plan's revision.
 	IsUnrecorded bool `cbor:",omitempty"`
 }

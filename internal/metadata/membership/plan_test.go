@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -65,4 +67,19 @@ func TestOnlyTheNewMembersShareMoves(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestChangeIsPendingUntilARemovedMemberHasDeletedItsReplica(t *testing.T) {
+	plan, configuration := &Plan{Shards: [][]string{{"a", "b", "c"}}}, &control.ShardConfiguration{RemovedIDs: []uint64{4}}
+	survey := kv.NewSurvey(credentials.Identity{ShardCount: 1})
+	for index, name := range []string{"a", "b", "c", "removed"} {
+		shard := control.ShardStatus{ReplicaID: uint64(1 + index), HasLeader: index < 3, Configuration: configuration}
+		survey.Statuses = append(survey.Statuses, kv.MemberStatus{MemberStatus: control.MemberStatus{Name: name, Shards: []control.ShardStatus{shard}}})
+		if index < 3 {
+			configuration.Replicas = append(configuration.Replicas, control.Replica{Member: credentials.Member{Name: name}, ID: shard.ReplicaID})
+		}
+	}
+	require.Contains(t, fmt.Sprint(Describe(plan, survey).PendingSteps), "waiting for removed to delete its replica")
+	survey.Statuses[3].Shards[0] = control.ShardStatus{}
+	require.Empty(t, Describe(plan, survey).PendingSteps)
 }

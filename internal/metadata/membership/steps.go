@@ -104,7 +104,19 @@ func Describe(plan *Plan, survey *kv.Survey) *api.CatalogMembers {
 			description.PendingSteps = append(description.PendingSteps, fmt.Sprintf("shard %d: %s", shardIndex, plan.FindStep(shardIndex, configuration, survey).Detail))
 		} else if servingCount, voterCount := survey.CountServingVoters(shardIndex); servingCount <= voterCount/2 {
 			description.PendingSteps = append(description.PendingSteps, fmt.Sprintf("shard %d: waiting for a majority to serve", shardIndex))
+		} else if name := findRemovedReplica(shardIndex, configuration, survey); name != "" {
+			description.PendingSteps = append(description.PendingSteps, fmt.Sprintf("shard %d: waiting for %s to delete its replica, which it does once all voters serve", shardIndex, name))
 		}
 	}
 	return description
+}
+
+// findRemovedReplica returns a reachable member that still has the files of a removed replica, or "". configuration may be nil.
+func findRemovedReplica(shardIndex int, configuration *control.ShardConfiguration, survey *kv.Survey) string {
+	for _, status := range survey.Statuses {
+		if status.Err == nil && configuration != nil && configuration.FindReplica(status.Name) == nil && slices.Contains(configuration.RemovedIDs, status.Shards[shardIndex].ReplicaID) {
+			return status.Name
+		}
+	}
+	return ""
 }

@@ -53,3 +53,18 @@ func (l *Leader) RecordAuditTimes(ctx context.Context, shardIndex int, latest Au
 	}
 	return time.Unix(slices.Min(slices.Collect(maps.Values(merged))), 0), err
 }
+
+// GetLastActivity returns the latest time of an audit or a registration that the catalog has, or the zero time.
+// A controller that leads for an hour advances it.
+func (r *Registry) GetLastActivity(ctx context.Context) (last time.Time, err error) {
+	var audits AuditTimes
+	if _, err := r.shard.ReadValue(ctx, schema.AuditTimesKey, &audits); err != nil && !errors.As(err, new(*schema.DecodeError)) {
+		return last, err
+	}
+	nodes, err := r.ListNodes(ctx)
+	times := []time.Time{last}
+	for _, node := range nodes {
+		times = append(times, time.UnixMicro(node.Revision), time.Unix(audits[node.ID], 0))
+	}
+	return slices.MaxFunc(times, time.Time.Compare), err
+}

@@ -64,6 +64,11 @@ func (r *Registry) BeginIncarnationAfter(ctx context.Context, knownIncarnation u
 	return r.BeginRequestedIncarnation(ctx, IncarnationRequest{KnownIncarnation: knownIncarnation})
 }
 
+// BeginIncarnationOnce is BeginIncarnationAfter, unless a recovery is in progress.
+func (r *Registry) BeginIncarnationOnce(ctx context.Context, knownIncarnation uint64) error {
+	return r.BeginRequestedIncarnation(ctx, IncarnationRequest{KnownIncarnation: knownIncarnation, isAutomatic: true})
+}
+
 // IncarnationRequest has the counters that a backup or a storage node knows from the lost history.
 type IncarnationRequest struct {
 	KnownIncarnation uint64

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,7 @@ type NodeWatcher struct {
 	report        func(all []cluster.Node)
 	lock          *semaphore.Weighted // makes the calls of Refresh sequential, and guards reportedToken
 	reportedToken string
+	revision      atomic.Int64
 
 	reportMutex sync.Mutex // guards hasReported and the calls of report
 	hasReported bool
@@ -51,10 +53,11 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 		return 0
 	}
 	defer w.lock.Release(1)
-	token, _, err := w.registry.shard.ReadRawValue(ctx, schema.RegistryKey)
+	token, revision, err := w.registry.shard.ReadRawValue(ctx, schema.RegistryKey)
 	if err != nil || token == w.reportedToken {
 		return 0
 	}
+	w.revision.Store(revision)
 	state, err := w.readState(ctx)
 	if err == nil {
 		w.reportMutex.Lock()
@@ -64,6 +67,9 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	}
 	return len(state.nodes)
 }
+
+// GetRevision returns the revision of the last change that Refresh has seen, or 0.
+func (w *NodeWatcher) GetRevision() int64 { return w.revision.Load() }
 
 // LoadFirst reports the registrations that it reads with ctx, which may be stale, if there has been
 // no report yet. It calls prepare first, which may refuse them. The next Refresh reports again.

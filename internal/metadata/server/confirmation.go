@@ -3,37 +3,44 @@ package server
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/metadata/kv"
-	"github.com/sovira/vodstore/internal/metadata/membership"
-	"github.com/sovira/vodstore/internal/metadata/registry"
-	"github.com/sovira/vodstore/internal/metadata/schema"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// If all voters of a shard have restarted, all their disks may be old. The shard then elects a leader, but refuses clients
-// until a majority of the storage nodes has confirmed that it lacks no write and no plan (journal/old-catalog-disks.md).
+// If a voter starts from its own disk, the disks of a whole majority may be old. The shard then elects a leader, but each
+// replica refuses clients until it has compared itself with the storage nodes (journal/old-catalog-disks.md).
 
 // unconfirmedSuffix names a file that exists while the replica's log may have entries of a history that began on old disks.
 const unconfirmedSuffix = ".unconfirmed"
+
+// restart is the content of that file. See control.ShardStatus.
+type restart struct {
+	Position    control.LogPosition `json:"position"`
+	HasOldDisks bool                `json:"has_old_disks"`
+}
 
 const recoveryAdvice = "run `vodstore catalog recover --accept-data-loss`, which rebuilds the catalog from the storage nodes"
 
 var (
 	errOldDisks    = errors.New("the metadata members have started on old disks")
 	errUnconfirmed = errors.New("the catalog has restarted, and has not yet been compared with the storage nodes")
+	// errComparing needs no operator, so the member stays unready.
+	errComparing = fmt.Errorf("%w", errUnconfirmed)
 )
 
 // getRefusal returns why the running replica answers no client, or nil.
@@ -41,31 +48,67 @@ func (r *replica) getRefusal() error {
 	if r.forcedRecovery.Load() != nil {
 		return errors.New("a forced recovery is in progress")
 	} else if !r.isConfirmed.Load() {
-		return *cmp.Or(r.confirmationErr.Load(), &errUnconfirmed)
+		return *cmp.Or(r.confirmationErr.Load(), &errComparing)
 	}
 	return nil
 }
 
-// saveConfirmation updates the file with unconfirmedSuffix, and the status.
-func (r *replica) saveConfirmation(isConfirmed bool) (err error) {
-	path := r.files.Directory + unconfirmedSuffix
-	if isConfirmed {
-		err = os.Remove(path)
-	} else {
-		err = os.WriteFile(path, nil, 0o600)
+// readState decodes the replica's file with suffix into value, and reports whether the file may exist.
+func (r *replica) readState(suffix string, value any) (exists bool) {
+	text, err := os.ReadFile(r.files.Directory + suffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	} else if err == nil && len(text) > 0 {
+		err = json.Unmarshal(text, value)
 	}
-	if err == nil {
-		err = fsync.SyncPaths(filepath.Dir(path))
+	if err != nil {
+		r.logger.Error("ignoring the content of "+r.files.Directory+suffix, "error", err)
 	}
-	if err != nil && (!isConfirmed || !errors.Is(err, fs.ErrNotExist)) {
+	return true
+}
+
+// writeState durably replaces the replica's file with suffix by value, or removes it.
+func (r *replica) writeState(suffix string, value any, exists bool) error {
+	path := r.files.Directory + suffix
+	if exists {
+		return writeJSON(filepath.Dir(path), filepath.Base(path), value)
+	} else if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	r.isConfirmed.Store(isConfirmed)
-	r.confirmationErr.Store(nil)
+	return fsync.SyncPaths(filepath.Dir(path))
+}
+
+func (r *replica) loadConfirmation() {
+	var saved restart
+	r.status.IsUnconfirmed = r.readState(unconfirmedSuffix, &saved)
+	r.status.RestartPosition, r.status.HasOldDisks = saved.Position, saved.HasOldDisks
+}
+
+// saveConfirmation updates the file with unconfirmedSuffix, and the status. It requires confirmationMutex.
+func (r *replica) saveConfirmation(isConfirmed bool, state restart) error {
+	if err := r.writeState(unconfirmedSuffix, state, !isConfirmed); err != nil {
+		return err
+	}
+	if r.isConfirmed.Store(isConfirmed); isConfirmed {
+		state = restart{}
+		r.confirmationErr.Store(nil)
+		r.lastCommit.Store(nil)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.status.IsUnconfirmed = !isConfirmed
+	r.status.IsUnconfirmed, r.status.RestartPosition, r.status.HasOldDisks = !isConfirmed, state.Position, state.HasOldDisks
 	return nil
+}
+
+// beginHistory records the state in which the replica starts or waits, and discards the comparisons that are in progress.
+func (r *replica) beginHistory(isConfirmed bool, state restart) error {
+	r.confirmationMutex.Lock()
+	defer r.confirmationMutex.Unlock()
+	r.restartedAt = time.Now()
+	r.confirmationErr.Store(nil)
+	return r.saveConfirmation(isConfirmed, state)
 }
 
 // hasConfirmedVoter reports whether a member of configuration serves clients, which proves that its history is the present one.
@@ -80,93 +123,89 @@ func hasConfirmedVoter(configuration *control.ShardConfiguration, survey *kv.Sur
 	})
 }
 
-// confirmHistory returns when the replica is confirmed or ctx ends.
+// announceRestart calls control.AnnounceRestart on the started replicas, and returns the end of the newest log.
+func (r *replica) announceRestart(ctx context.Context, reports []report) (newest control.LogPosition, failures error) {
+	newest = findNewestPosition(reports)
+	for _, other := range reports {
+		if !other.Started || other.Name == r.member.config.Name {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		position, err := control.AnnounceRestart.Call(callContext, r.member.node.Client, other.Address, &control.RestartAnnouncement{ShardIndex: r.shardIndex, Position: newest})
+		cancel()
+		if err == nil {
+			newest = selectLaterPosition(newest, *position)
+		} else if connect.CodeOf(err) != connect.CodeUnimplemented { // v0.8.0 lacks the procedure.
+			failures = errors.Join(failures, fmt.Errorf("waiting for %s: %w", other.Name, err))
+		}
+	}
+	return newest, failures
+}
+
+// receiveRestart implements control.AnnounceRestart. A replica that has kept running may lack commits that only the others had.
+func (m *member) receiveRestart(_ context.Context, request *control.RestartAnnouncement) (*control.LogPosition, error) {
+	if request.ShardIndex < 0 || request.ShardIndex >= len(m.replicas) {
+		return nil, fmt.Errorf("shard is %d, expected 0 to %d", request.ShardIndex, len(m.replicas)-1)
+	}
+	r := m.replicas[request.ShardIndex]
+	r.confirmationMutex.Lock()
+	defer r.confirmationMutex.Unlock()
+	status := r.getStatus()
+	next := restart{Position: selectLaterPosition(status.RestartPosition, request.Position), HasOldDisks: status.HasOldDisks}
+	if server := r.server.Load(); r.isConfirmed.Load() && server == nil {
+		return nil, errors.New("its replica is starting")
+	} else if r.isConfirmed.Load() {
+		state := server.GetState()
+		next.Position = selectLaterPosition(next.Position, control.LogPosition{Term: state.Term, Index: state.AppliedIndex})
+	} else if server == nil { // It has yet to load, and so to compare.
+		return &request.Position, nil
+	}
+	r.restartedAt = time.Now()
+	return &next.Position, r.saveConfirmation(false, next)
+}
+
+// confirmHistory compares the replica with the storage nodes, whenever it is unconfirmed or some have yet to answer, until ctx ends.
 func (r *replica) confirmHistory(ctx context.Context, server *etcdadapter.Server) {
+	check := &historyCheck{replica: r, own: &kv.Shard{KV: server.NewLocalClient(), Index: r.shardIndex}}
+	r.readState(lateNodesSuffix, &check.lateNodes)
 	delays := backoff.ExponentialBackOff{InitialInterval: catchUpRetryDelay, Multiplier: 1.25, MaxInterval: checkInterval}
-	for delay := catchUpRetryDelay; !r.isConfirmed.Load() && wait.Sleep(ctx, delay); {
+	for delay := catchUpRetryDelay; wait.Sleep(ctx, delay); {
 		if r.caughtUpAt.Load() == nil {
 			continue
 		}
-		delay = delays.NextBackOff()
-		var err error
-		if survey := r.member.survey.Load(); survey == nil || !hasConfirmedVoter(server.GetConfiguration(), survey, r.shardIndex) {
-			err = r.checkHistory(ctx, server)
-		}
-		if err == nil {
-			err = r.saveConfirmation(true)
-		}
-		if err == nil {
-			r.logger.Info("the history is confirmed")
-		} else if previous := r.confirmationErr.Swap(&err); errors.Is(err, errOldDisks) && (previous == nil || !errors.Is(*previous, errOldDisks)) {
-			r.logger.Error("refusing clients", "error", err)
+		if delay = delays.NextBackOff(); r.isConfirmed.Load() {
+			if err := check.checkLateNodes(ctx); err != nil {
+				r.logger.Debug("compare with the late storage nodes", "error", err)
+			}
+		} else if r.forcedRecovery.Load() == nil {
+			restartedAt := r.getRestartTime()
+			r.recordComparison(restartedAt, check.checkHistory(ctx, restartedAt))
 		}
 	}
 }
 
-// checkHistory returns nil if the shard lacks no write and no change of its members.
-func (r *replica) checkHistory(ctx context.Context, server *etcdadapter.Server) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	own, store := &kv.Shard{KV: server.NewLocalClient(), Index: r.shardIndex}, r.member.store.Store
-	if stored, err := own.ReadKeys(ctx, schema.ReconcileKey); err != nil || registry.IsShardClosed(stored) {
-		return err
-	}
-	if first := r.member.replicas[0]; r == first {
-		store = &kv.Store{Shards: slices.Concat([]*kv.Shard{own}, store.Shards[1:])}
-	} else if first.server.Load() != nil && !first.isConfirmed.Load() {
-		return first.getRefusal()
-	}
-	nodeRegistry := registry.New(store, nil)
-	state, err := nodeRegistry.ReadControlState(ctx)
-	if err != nil {
-		return err
-	} else if commit, err := readLastCommit(ctx, own); err != nil || state.AwaitsRebuild(commit.Incarnation) {
-		return err
-	}
-	nodes, err := listActiveStorageNodes(ctx, nodeRegistry)
-	if err != nil {
-		return err
-	}
-	if len(nodes) > 0 {
-		// The reports precede the read, because another voter may already accept writes.
-		reportedCount, latest := r.member.storageReports.collect(ctx, nodes, r.shardIndex)
-		if commit, err := readLastCommit(ctx, own); err != nil {
-			return err
-		} else if commit.Compare(latest.Commit) < 0 {
-			return fmt.Errorf("%w: shard %d has incarnation %d and revision %d, but %s knows incarnation %d and revision %d: start the members with the present disks, or %s",
-				errOldDisks, r.shardIndex, commit.Incarnation, commit.Revision, latest.nodeName, latest.Incarnation, latest.Revision, recoveryAdvice)
-		} else if reportedCount <= len(nodes)/2 {
-			return fmt.Errorf("%w: %d of %d have answered, expected a majority: start more of them, or if they are lost %s", errUnconfirmed, reportedCount, len(nodes), recoveryAdvice)
-		}
-	}
-	return r.checkPlannedVoters(ctx, store, server.GetConfiguration())
+func (r *replica) getRestartTime() time.Time {
+	r.confirmationMutex.Lock()
+	defer r.confirmationMutex.Unlock()
+	return r.restartedAt
 }
 
-func readLastCommit(ctx context.Context, shard *kv.Shard) (control.Commit, error) {
-	response, err := shard.Get(ctx, schema.FenceKey)
-	if err != nil {
-		return control.Commit{}, err
+// recordComparison applies the result of checkHistory, unless another replica has restarted after restartedAt.
+func (r *replica) recordComparison(restartedAt time.Time, result error) {
+	r.confirmationMutex.Lock()
+	defer r.confirmationMutex.Unlock()
+	if !r.restartedAt.Equal(restartedAt) {
+		return
 	}
-	var fence cluster.Fence
-	_, err = schema.DecodeOptionalValue(response.Kvs, &fence)
-	return control.Commit{Incarnation: fence.Incarnation, Revision: response.Header.Revision}, err
-}
-
-// checkPlannedVoters detects disks that have the last plan, but lack some of its steps.
-func (r *replica) checkPlannedVoters(ctx context.Context, store *kv.Store, configuration *control.ShardConfiguration) error {
-	plan, _, err := membership.ReadPlan(ctx, store)
-	if err != nil || plan == nil || plan.IsReached(r.shardIndex, configuration) {
-		return err
+	if status := r.getStatus(); errors.Is(result, errOldDisks) && !status.HasOldDisks {
+		r.logger.Error("refusing clients", "error", result)
+		result = errors.Join(result, r.saveConfirmation(false, restart{Position: status.RestartPosition, HasOldDisks: true}))
+	} else if result == nil {
+		result = r.saveConfirmation(true, restart{})
 	}
-	survey := r.member.surveyMembers(ctx)
-	survey.Extend(ctx, r.member.node.Client, plan.Members)
-	if newest := survey.FindConfiguration(r.shardIndex); newest != nil && newest.CountSteps() > configuration.CountSteps() {
-		return fmt.Errorf("another member has a later configuration of shard %d: start all of its members", r.shardIndex)
+	if result == nil {
+		r.logger.Info("the history is confirmed")
+	} else {
+		r.confirmationErr.Store(&result)
 	}
-	for _, name := range plan.Shards[r.shardIndex] {
-		if !configuration.HasVoter(name) && survey.GetStatus(name).Err != nil {
-			return fmt.Errorf("the catalog has restarted while %s was being added to shard %d: start that member, or if it is lost %s", name, r.shardIndex, recoveryAdvice)
-		}
-	}
-	return nil
 }

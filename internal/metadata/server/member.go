@@ -123,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	self.store, self.storageReports = store, newStorageReports(process.Credentials)
 	store.ServeUsedShard(process.Mux)
 	control.ReportLastCommits.Handle(process.Mux, self.storageReports.receiveReport)
+	control.AnnounceRestart.Handle(process.Mux, self.receiveRestart)
 	process.Listener = fdlimit.LimitListener(process.Listener, maxControlDescriptorShare, process.Logger)
 	control.GetShardChecksum.Handle(process.Mux, self.getShardChecksum)
 	control.AnnounceMembers.Handle(process.Mux, self.contacts.receiveAnnouncement)

@@ -27,7 +27,10 @@ const (
 	outdatedElectionCount = 5
 )
 
-var errOutdated = errors.New("the replica has no leader, and lacks a change of the shard's members")
+var (
+	errOutdated   = errors.New("the replica has no leader, and lacks a change of the shard's members")
+	errSuperseded = errors.New("the replica has started on an old disk, and another member has a later one")
+)
 
 // followPlan moves the shards that this member leads towards the plan, until ctx ends. It keeps no
 // state, so the next leader continues after a crash.
@@ -70,10 +73,10 @@ func (m *member) recordPlan(ctx context.Context, plan membership.Plan, revision 
 	if err != nil {
 		return err
 	}
-	nodes, err := listActiveStorageNodes(ctx, m.store.Registry)
+	nodes, err := listStorageNodes(ctx, m.store.Registry)
 	if err != nil {
 		return err
-	} else if err := recordCommit(ctx, m.node.Credentials, nodes, control.Commit{Incarnation: fence.Incarnation, Revision: revision}); err != nil {
+	} else if err := recordCommit(ctx, m.node.Credentials, selectActiveNodes(nodes), control.Commit{Incarnation: fence.Incarnation, Revision: revision}); err != nil {
 		return err
 	}
 	plan.IsUnrecorded = false
@@ -121,6 +124,11 @@ func (r *replica) checkConfiguration(survey *kv.Survey, servedAt time.Time) erro
 	} else if survey == nil || survey.FindConfiguration(r.shardIndex) == nil {
 		return nil
 	}
+	if own.IsUnconfirmed {
+		if _, reports := r.collectReports(survey); isSuperseded(r.member.config.Name, reports) {
+			return errSuperseded
+		}
+	}
 	newest := survey.FindConfiguration(r.shardIndex)
 	servingCount, voterCount := survey.CountServingVoters(r.shardIndex)
 	if servingCount > 0 && slices.Contains(newest.RemovedIDs, own.ReplicaID) {
@@ -157,7 +165,7 @@ func (r *replica) waitUntilAssigned(ctx context.Context) {
 
 func (r *replica) removeFiles() {
 	err := r.files.Remove()
-	for _, suffix := range []string{incarnationSuffix, forcedRecoverySuffix, unconfirmedSuffix} {
+	for _, suffix := range []string{incarnationSuffix, forcedRecoverySuffix, unconfirmedSuffix, lateNodesSuffix} {
 		if removalErr := os.Remove(r.files.Directory + suffix); !errors.Is(removalErr, fs.ErrNotExist) {
 			err = errors.Join(err, removalErr)
 		}
@@ -166,6 +174,7 @@ func (r *replica) removeFiles() {
 	r.forcedRecovery.Store(nil)
 	r.mutex.Lock()
 	r.status.Incarnation, r.status.Damage, r.status.IsUnconfirmed, r.isDamaged = 0, "", false, false
+	r.status.RestartPosition, r.status.HasOldDisks = control.LogPosition{}, false
 	r.mutex.Unlock()
 	r.loadPosition()
 	debug.FreeOSMemory()

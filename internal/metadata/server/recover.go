@@ -9,6 +9,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -19,6 +20,8 @@ const (
 	recoveryCallTimeout  = time.Second
 	// addressCheckDelay lets a recovery succeed whose members reach each other under different addresses.
 	addressCheckDelay = 15 * time.Second
+	// minFormatLevel is that of v0.8.0, the earliest release that may run beside this one.
+	minFormatLevel = 5
 )
 
 // Recover restarts the shards that wait for members that are lost or empty, from the newest log
@@ -43,7 +46,7 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 			isServing = isServing && isShardServing
 		}
 		if isServing {
-			return store.BeginIncarnation(ctx)
+			return beginRecoveredIncarnation(ctx, store)
 		}
 		if err := checkMemberAddresses(statuses, listMemberAddresses(identity.Members)); err != nil && time.Since(startedAt) > addressCheckDelay {
 			return err
@@ -65,6 +68,35 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// beginRecoveredIncarnation also discards the format levels of disks from before an upgrade. A node that runs registers its own again.
+func beginRecoveredIncarnation(ctx context.Context, store *catalog.Catalog) error {
+	if err := checkDiskAge(ctx, store); err != nil {
+		return err
+	} else if err := store.BeginIncarnation(ctx); err != nil {
+		return err
+	}
+	nodes, err := store.ListNodes(ctx)
+	for _, node := range nodes {
+		if err == nil && node.FormatLevel < minFormatLevel {
+			_, err = store.UpdateNode(ctx, node.Name, func(stored *cluster.Node) error {
+				stored.FormatLevel = max(stored.FormatLevel, minFormatLevel)
+				return nil
+			})
+		}
+	}
+	return err
+}
+
+// checkDiskAge refuses what a restore refuses: the markers of the deletes that followed such a state may have expired.
+func checkDiskAge(ctx context.Context, store *catalog.Catalog) error {
+	last, err := store.GetLastActivity(ctx)
+	if age := store.Now().Sub(last); err == nil && !last.IsZero() && age > catalog.DeletionRetention {
+		return fmt.Errorf("the remaining disks are from %s, expected an age of at most %d days, so they would list deleted videos again: "+
+			"initialize empty data directories, and restore a recent backup or run vodstore catalog rebuild", last.UTC().Format(time.DateOnly), catalog.DeletionRetention/(24*time.Hour))
+	}
+	return err
 }
 
 func listMemberAddresses(members []credentials.Member) (addresses []string) {

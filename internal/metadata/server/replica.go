@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -43,6 +42,12 @@ type replica struct {
 	// isConfirmed means that this process has seen the shard's present history. confirmationErr is why it has not, or nil.
 	isConfirmed     atomic.Bool
 	confirmationErr atomic.Pointer[error]
+	// lastCommit is ShardStatus.Commit.
+	lastCommit atomic.Pointer[control.Commit]
+	// confirmationMutex guards the changes of isConfirmed and of its file, and restartedAt.
+	confirmationMutex sync.Mutex
+	// restartedAt is when the replica last became unconfirmed. Earlier reports and comparisons do not count.
+	restartedAt time.Time
 	// committed is the configuration with which prepareFiles has decided to start, or nil.
 	committed *control.ShardConfiguration
 	// previousRevision is the revision at the shard's previous turn for compaction.
@@ -62,7 +67,7 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
 	opened.loadForcedRecovery()
-	opened.status.IsUnconfirmed = fileutil.Exist(files.Directory + unconfirmedSuffix)
+	opened.loadConfirmation()
 	var err error
 	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
 	if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
@@ -103,6 +108,7 @@ func (r *replica) getStatus() control.ShardStatus {
 		refusal := *cmp.Or(r.confirmationErr.Load(), new(error))
 		// A replica that only waits for storage nodes counts as ready, because they may be started only then.
 		status.HasLeader = state.LeaderID != 0 && caughtUpAt != nil && !isStalled && r.forcedRecovery.Load() == nil && !errors.Is(refusal, errOldDisks) && own != nil
+		status.Commit = r.lastCommit.Load()
 		status.IsLeader = state.IsLeader && !isStalled
 		status.AppliedIndex, status.DatabaseBytes, status.IsOverQuota = state.AppliedIndex, state.DatabaseBytes, state.IsOverQuota
 		status.HasCommits = status.HasCommits || caughtUpAt != nil
@@ -110,6 +116,8 @@ func (r *replica) getStatus() control.ShardStatus {
 			status.Position = control.LogPosition{Term: state.Term, Index: state.AppliedIndex}
 		}
 		switch {
+		case status.HasLeader && status.IsUnconfirmed && (refusal == nil || errors.Is(refusal, errComparing)):
+			status.Detail = cmp.Or(refusal, errComparing).Error()
 		case refusal != nil && state.LeaderID != 0 && !isStalled:
 			status.Detail, status.Refusal = refusal.Error(), refusal.Error()
 		case status.IsLeader:
@@ -147,7 +155,7 @@ func (r *replica) run(ctx context.Context) error {
 		err := r.serve(ctx)
 		if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
 			r.recordDamage(damage)
-		} else if errors.Is(err, etcdadapter.ErrRemoved) || errors.Is(err, errOutdated) {
+		} else if errors.Is(err, etcdadapter.ErrRemoved) || errors.Is(err, errOutdated) || errors.Is(err, errSuperseded) {
 			r.loadPosition()
 			r.setState(false, err.Error())
 		} else {
@@ -179,8 +187,24 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 		if missing := r.findMissingContact(configuration, survey); missing != "" && decision.action == actionUseDisk && !isForced {
 			decision = startDecision{detail: "no leader; waiting for " + missing}
 		}
+		if own := r.getStatus(); isSuperseded(r.member.config.Name, reports) && !own.HasOldDisks {
+			if err := r.beginHistory(false, restart{Position: own.RestartPosition, HasOldDisks: true}); err != nil {
+				return err
+			}
+		}
+		restartPosition := findNewestPosition(reports)
+		isNew := !slices.ContainsFunc(reports, func(member report) bool { return member.HasCommits }) // catalog.CheckNotReplaced guards an empty shard.
+		if !isNew && (decision.action == actionUseDisk || decision.action == actionStartEmpty) {
+			var err error
+			if restartPosition, err = r.announceRestart(ctx, reports); err != nil && !isForced {
+				decision = startDecision{detail: "no leader; " + err.Error()}
+			}
+		}
+		isConfirmed := decision.action == actionUseDisk && isNew || decision.action == actionCopy && hasConfirmedVoter(configuration, survey, r.shardIndex)
+		r.isConfirmed.Store(isConfirmed)
 		r.mutex.Lock()
 		r.status.IsNonVoter = !configuration.HasVoter(r.member.config.Name)
+		hasOldDisks := r.status.HasOldDisks
 		r.mutex.Unlock()
 		// The other members must count this one as started from here on, also during a copy.
 		r.setState(decision.action != actionWait && decision.action != actionIdle, decision.detail)
@@ -188,13 +212,13 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 		switch decision.action {
 		case actionUseDisk:
 			r.committed = configuration
-			if !slices.ContainsFunc(reports, func(member report) bool { return member.HasCommits }) { // catalog.CheckNotReplaced guards an empty shard.
-				r.isConfirmed.Store(true)
-			}
-			return nil
+			return r.beginHistory(isConfirmed, restart{Position: restartPosition, HasOldDisks: hasOldDisks})
 		case actionStartEmpty:
 			r.committed = configuration
-			return r.installFiles(nil, 0)
+			if err := r.installFiles(nil, 0); err != nil {
+				return err
+			}
+			return r.beginHistory(isConfirmed, restart{Position: restartPosition})
 		case actionIdle:
 			r.waitUntilAssigned(ctx)
 			delay = waits.NextBackOff()
@@ -202,8 +226,7 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 			err := r.copyShard(ctx, reports)
 			r.loadPosition()
 			if err == nil {
-				r.isConfirmed.CompareAndSwap(false, hasConfirmedVoter(configuration, survey, r.shardIndex))
-				return nil
+				return r.beginHistory(isConfirmed, restart{Position: restartPosition})
 			}
 			r.setState(false, err.Error())
 			delay = failures.NextBackOff()
@@ -230,5 +253,6 @@ func (r *replica) collectReports(survey *kv.Survey) (configuration *control.Shar
 		next.HasLeader = next.HasLeader && !next.isOutdated(configuration) // It may follow a leader of another history.
 		reports = append(reports, next)
 	}
+	discardFormerHistories(configuration, reports)
 	return configuration, reports
 }

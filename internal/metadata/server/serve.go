@@ -13,14 +13,11 @@ import (
 
 const checkInterval = 200 * time.Millisecond
 
-// serve runs and maintains etcd until ctx ends, or returns an *etcdadapter.DamageError, etcdadapter.ErrRemoved or errOutdated.
+// serve runs and maintains etcd until ctx ends, or returns an *etcdadapter.DamageError, etcdadapter.ErrRemoved, errOutdated or errSuperseded.
 func (r *replica) serve(ctx context.Context) error {
 	config := &r.member.config
 	addresses, err := kv.GetShardAddresses(config.Listen, r.shardIndex)
 	if err != nil {
-		return err
-	}
-	if err := r.saveConfirmation(r.isConfirmed.Load()); err != nil {
 		return err
 	}
 	r.setState(true, "loading the database")
@@ -37,6 +34,7 @@ func (r *replica) serve(ctx context.Context) error {
 	defer server.Stop()
 	r.server.Store(server)
 	defer r.server.Store(nil)
+	defer r.lastCommit.Store(nil)
 	ctx, cancel := context.WithCancel(ctx)
 	var monitors sync.WaitGroup
 	defer monitors.Wait()

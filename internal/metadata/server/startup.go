@@ -15,11 +15,65 @@ import (
 type report struct {
 	credentials.Member
 	isReachable bool
+	// isSuperseded means that the replica has held an election on an old disk, so its log may outrank a later one.
+	isSuperseded bool
 	control.ShardStatus
 }
 
 func (r report) isOutdated(newest *control.ShardConfiguration) bool {
 	return r.Configuration != nil && r.Configuration.CountSteps() < newest.CountSteps()
+}
+
+// getWrittenPosition returns the end of the log without the elections of an unconfirmed history.
+func (r report) getWrittenPosition() control.LogPosition {
+	if r.IsUnconfirmed && !r.Position.IsZero() {
+		return cmp.Or(r.RestartPosition, r.Position)
+	}
+	return r.Position
+}
+
+// supersedes reports whether the log of r has entries that the restarted history of other lacks.
+func (r report) supersedes(other report) bool {
+	if !other.IsUnconfirmed || other.RestartPosition.IsZero() {
+		return false
+	} else if r.Incarnation != other.Incarnation {
+		return other.HasOldDisks && r.Incarnation > other.Incarnation
+	}
+	// The entries of a restarted history have later terms. Those of r may be such ones, unless that history has been refused.
+	position := r.getWrittenPosition()
+	return position.Compare(other.RestartPosition) > 0 && (other.HasOldDisks || !r.IsUnconfirmed && position.Term == other.RestartPosition.Term)
+}
+
+// discardFormerHistories makes the replicas count as empty whose logs may not take part in an election. It changes reports,
+// which has one for each replica of the newest configuration.
+func discardFormerHistories(configuration *control.ShardConfiguration, reports []report) {
+	for index, member := range reports {
+		isRemoved := member.ReplicaID != 0 && member.ReplicaID != configuration.Replicas[index].ID
+		if isRemoved || member.IsUnconfirmed && member.isOutdated(configuration) { // The latter has held an election in a former configuration.
+			reports[index].Position = control.LogPosition{}
+		}
+	}
+	for index, member := range reports {
+		if slices.ContainsFunc(reports, func(other report) bool { return other.supersedes(member) }) {
+			reports[index].isSuperseded, reports[index].Position, reports[index].HasLeader = true, control.LogPosition{}, false
+		}
+	}
+}
+
+func isSuperseded(name string, reports []report) bool {
+	return slices.ContainsFunc(reports, func(member report) bool { return member.Name == name && member.isSuperseded })
+}
+
+// findNewestPosition returns the RestartPosition of a history that begins with reports.
+func findNewestPosition(reports []report) (newest control.LogPosition) {
+	for _, member := range discardOldIncarnations(reports) {
+		newest = selectLaterPosition(newest, member.getWrittenPosition())
+	}
+	return newest
+}
+
+func selectLaterPosition(positions ...control.LogPosition) control.LogPosition {
+	return slices.MaxFunc(positions, control.LogPosition.Compare)
 }
 
 type startAction int
@@ -44,7 +98,7 @@ type startDecision struct {
 	detail string // for the operator
 }
 
-// decideReplicaStart returns the next step of the member name, given a report for each replica of the newest configuration.
+// decideReplicaStart returns the next step of the member name, given the reports that discardFormerHistories has left.
 func decideReplicaStart(name string, configuration *control.ShardConfiguration, reports []report, isForced bool) startDecision {
 	if configuration.FindReplica(name) == nil {
 		return startDecision{action: actionIdle, detail: "not on this member"}
@@ -53,9 +107,8 @@ func decideReplicaStart(name string, configuration *control.ShardConfiguration, 
 	}
 	var voters []report
 	for index, member := range reports {
-		isRemoved := member.ReplicaID != 0 && member.ReplicaID != configuration.Replicas[index].ID
-		if isRemoved || member.IsUnconfirmed && member.isOutdated(configuration) { // The latter has held an election in a former configuration.
-			member.Position = control.LogPosition{}
+		if member.isSuperseded && (member.Started || !member.HasOldDisks) {
+			return startDecision{detail: fmt.Sprintf("waiting for %s to leave its old disk", member.Name)}
 		}
 		if !configuration.Replicas[index].IsLearner {
 			voters = append(voters, member)

@@ -125,23 +125,38 @@ func TestStartAfterAChangeOfMembers(t *testing.T) {
 	stopped := func(index uint64) report { return newReport(index, false) }
 	started, outdated, following, removed := newReport(9, true), newReport(9, true), newReport(9, true), stopped(9)
 	outdated.Configuration, following.HasLeader, removed.ReplicaID = newConfiguration(3, 0), true, 99
+	// These have held an election in term 3, after a restart at index 5.
+	elected := stopped(7)
+	elected.Position.Term, elected.IsUnconfirmed, elected.RestartPosition = 3, true, stopped(5).Position
+	refused, waiting, confirmed, present := elected, elected, stopped(8), stopped(9)
+	refused.HasOldDisks, waiting.Started, waiting.HasLeader, confirmed.Position.Term, present.Position.Term = true, true, true, 3, 2
+	runningRefused, startedPresent := refused, present
+	runningRefused.Started, startedPresent.Started = true, true
+	startedPresent.IsUnconfirmed, startedPresent.RestartPosition = true, present.Position
 	for name, test := range map[string]struct {
 		self          string
 		configuration *control.ShardConfiguration
 		reports       []report
 		expected      startAction
 	}{
-		"no replica":                {"3", newConfiguration(3, 0), []report{following, following, following}, actionIdle},
-		"learner with a leader":     {"3", newConfiguration(3, 1), []report{following, {}, {}, stopped(0)}, actionCopy},
-		"learner without a leader":  {"3", newConfiguration(3, 1), []report{stopped(5), stopped(5), stopped(5), stopped(9)}, actionWait},
-		"learner is unreachable":    {"0", newConfiguration(3, 1), []report{stopped(5), stopped(5), stopped(5), {}}, actionUseDisk},
-		"third of four voters":      {"0", newConfiguration(4, 0), []report{stopped(5), started, started, stopped(1)}, actionUseDisk},
-		"a started one is outdated": {"0", newConfiguration(4, 0), []report{stopped(5), started, outdated, stopped(1)}, actionWait},
-		"disk of a removed replica": {"0", newConfiguration(3, 0), []report{removed, started, stopped(0)}, actionWait},
+		"no replica":                       {"3", newConfiguration(3, 0), []report{following, following, following}, actionIdle},
+		"learner with a leader":            {"3", newConfiguration(3, 1), []report{following, {}, {}, stopped(0)}, actionCopy},
+		"learner without a leader":         {"3", newConfiguration(3, 1), []report{stopped(5), stopped(5), stopped(5), stopped(9)}, actionWait},
+		"learner is unreachable":           {"0", newConfiguration(3, 1), []report{stopped(5), stopped(5), stopped(5), {}}, actionUseDisk},
+		"third of four voters":             {"0", newConfiguration(4, 0), []report{stopped(5), started, started, stopped(1)}, actionUseDisk},
+		"a started one is outdated":        {"0", newConfiguration(4, 0), []report{stopped(5), started, outdated, stopped(1)}, actionWait},
+		"present disk beside refused ones": {"0", newConfiguration(3, 0), []report{present, refused, refused}, actionUseDisk},
+		"a refused one still runs":         {"0", newConfiguration(3, 0), []report{present, present, runningRefused}, actionWait},
+		"refused beside a present disk":    {"0", newConfiguration(3, 0), []report{refused, startedPresent, refused}, actionWait},
+		"all are refused":                  {"0", newConfiguration(3, 0), []report{refused, refused, stopped(4)}, actionUseDisk},
+		"longer log beside an old leader":  {"0", newConfiguration(3, 0), []report{stopped(9), waiting, waiting}, actionWait},
+		"confirmed in the same history":    {"0", newConfiguration(3, 0), []report{confirmed, elected, elected}, actionUseDisk},
+		"disk of a removed replica":        {"0", newConfiguration(3, 0), []report{removed, started, stopped(0)}, actionWait},
 	} {
 		for index := range test.reports {
 			test.reports[index].Name = fmt.Sprint(index)
 		}
+		discardFormerHistories(test.configuration, test.reports)
 		require.Equal(t, test.expected, decideReplicaStart(test.self, test.configuration, test.reports, false).action, name)
 	}
 }

@@ -34,10 +34,10 @@ type MemberStatus struct {
 	HasJustStarted bool `json:"has_just_started,omitempty"`
 }
 
-// IsServing reports whether every voter of the member follows a leader or is one.
+// IsServing reports whether every voter of the member follows a leader or is one. An unconfirmed one must have a Refusal to wait for.
 func (s *MemberStatus) IsServing() bool {
 	for _, shard := range s.Shards {
-		if !shard.HasLeader && !shard.IsNonVoter {
+		if (!shard.HasLeader || shard.IsUnconfirmed && shard.Refusal == "") && !shard.IsNonVoter {
 			return false
 		}
 	}
@@ -72,6 +72,12 @@ type ShardStatus struct {
 	IsNonVoter bool `json:"is_non_voter,omitempty"`
 	// IsUnconfirmed means that the replica's history may have begun on old disks. A running one refuses clients.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
+	// RestartPosition is the end of the newest log with which such a history began. Its elections have appended entries, but no write.
+	RestartPosition LogPosition `json:"restart_position,omitzero"`
+	// HasOldDisks means that a storage node has known a commit that this history lacks.
+	HasOldDisks bool `json:"has_old_disks,omitempty"`
+	// Commit is the last of a running replica that is unconfirmed, or nil until it has read that through a leader.
+	Commit *Commit `json:"commit,omitempty"`
 	// Refusal is why such a replica has failed its last comparison with the storage nodes.
 	Refusal string `json:"refusal,omitempty"`
 }

@@ -12,7 +12,9 @@ const (
 	WriteMarkers Procedure[WriteMarkersRequest, WriteMarkersResult] = "/vodstore.v1.Storage/WriteMarkers"
 	ListMarkers  Procedure[ListMarkersRequest, MarkerList]          = "/vodstore.v1.Storage/ListMarkers"
 	WriteRoster  Procedure[cluster.Roster, Empty]                   = "/vodstore.v1.Storage/WriteRoster"
-	DescribeCopy Procedure[video.CopyKey, CopyDescription]          = "/vodstore.v1.Storage/DescribeCopy"
+	// RecordRetirements adds the Retired of a roster to a stored one of the same RebuiltIncarnation, and ignores the other fields.
+	RecordRetirements Procedure[cluster.Roster, Empty]          = "/vodstore.v1.Storage/RecordRetirements"
+	DescribeCopy      Procedure[video.CopyKey, CopyDescription] = "/vodstore.v1.Storage/DescribeCopy"
 )
 
 // RequestAudit makes the leading controller audit all storage nodes at once.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,33 +22,57 @@ import (
 const (
 	commitsFileName = "commits"
 	// A slot lies within one sector, so an interrupted overwrite leaves each slot valid.
-	commitSlotBytes, commitFieldBytes = 32, 16
+	commitSlotBytes, commitFieldBytes, commitTimeOffset = 32, 16, 24
 	// commitsReadTimeout limits the wait for a hung disk.
 	commitsReadTimeout = time.Second
 )
 
+// storedCommit has the time of its arrival on this node's clock, or the zero time if an earlier release has stored it.
+type storedCommit struct {
+	control.Commit
+	arrivedAt time.Time
+}
+
 // lastCommits has the latest commit of each shard since the node's start. Each sync of a log adds them to that disk's file.
 type lastCommits struct {
-	mutex  sync.Mutex
-	shards []control.Commit
+	mutex        sync.Mutex
+	shards       []control.Commit
+	arrivalTimes map[int]time.Time // by shard
+	// isUnsaved means that the files may lack a commit of ObserveCommit.
+	isUnsaved atomic.Bool
 }
 
-func (l *lastCommits) add(shardIndex int, commit control.Commit) {
+func (l *lastCommits) add(shardIndex int, commit control.Commit) (isNew bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.shards[shardIndex] = selectLaterCommit(l.shards[shardIndex], commit)
-}
-
-func (l *lastCommits) list() []control.Commit {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Clone(l.shards)
-}
-
-func mergeCommits(target, other []control.Commit) {
-	for index := range target {
-		target[index] = selectLaterCommit(target[index], other[index])
+	if shardIndex >= len(l.shards) || commit.Compare(l.shards[shardIndex]) <= 0 {
+		return false
+	} else if l.arrivalTimes == nil {
+		l.arrivalTimes = map[int]time.Time{}
 	}
+	l.shards[shardIndex], l.arrivalTimes[shardIndex] = commit, time.Now()
+	return true
+}
+
+func (l *lastCommits) list() (commits []storedCommit) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for shardIndex, commit := range l.shards {
+		commits = append(commits, storedCommit{commit, l.arrivalTimes[shardIndex]})
+	}
+	return commits
+}
+
+// mergeCommits reports whether target has a commit that other lacks.
+func mergeCommits(target, other []storedCommit) (isAhead bool) {
+	for index := range target {
+		order := target[index].Compare(other[index].Commit)
+		if order < 0 {
+			target[index] = other[index]
+		}
+		isAhead = isAhead || order > 0
+	}
+	return isAhead
 }
 
 // addCommit records the commit of request, whose markers are of one video.
@@ -58,30 +83,61 @@ func (s *Store) addCommit(request *control.WriteMarkersRequest, incarnation uint
 	}
 }
 
+// ObserveCommit adds a commit of shard 0 that has no marker. SaveObservedCommit makes it durable.
+func (s *Store) ObserveCommit(commit control.Commit) {
+	if s.commits.add(0, commit) {
+		s.commits.isUnsaved.Store(true)
+	}
+}
+
+// SaveObservedCommit does nothing without a new commit. After a failure, the next commit or marker saves it.
+func (s *Store) SaveObservedCommit(ctx context.Context) {
+	if !s.commits.isUnsaved.Swap(false) {
+		return
+	} else if err := s.saveAllCommits(ctx); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("last commits not saved", "error", err)
+	}
+}
+
 // RecordCommit implements control.RecordCommit.
 func (s *Store) RecordCommit(ctx context.Context, commit *control.Commit) (*control.Empty, error) {
 	if commit.Incarnation != s.config.GetIncarnation() {
 		return nil, control.ErrStaleFence
 	}
 	s.commits.add(0, *commit)
+	return &control.Empty{}, s.saveAllCommits(ctx)
+}
+
+func (s *Store) saveAllCommits(ctx context.Context) error {
 	states := s.config.GetDiskStates()
 	if !slices.ContainsFunc(states, acceptsMarkers) {
-		return nil, errNoWritableDisk
+		return errNoWritableDisk
 	}
 	for diskIndex, state := range states {
 		var saveErr error
 		if !acceptsMarkers(state) {
 			continue
 		} else if err := s.config.ScheduleSync(ctx, diskIndex, func() { saveErr = s.saveCommits(diskIndex) }); err != nil || saveErr != nil {
-			return nil, errors.Join(err, saveErr)
+			return errors.Join(err, saveErr)
 		}
 	}
-	return &control.Empty{}, nil
+	return nil
 }
 
-// GetLastCommits needs no open disks. It omits one that is hung.
-func (s *Store) GetLastCommits() []control.Commit {
-	results, commits := make(chan []control.Commit, len(s.logs)), s.commits.list()
+// GetLastCommits returns the fields of a control.LastCommits. It needs no open disks, and omits one that is hung.
+func (s *Store) GetLastCommits() (commits []control.Commit, ages []time.Duration) {
+	for _, stored := range s.readAllCommits() {
+		var age time.Duration
+		if !stored.arrivedAt.IsZero() {
+			age = max(0, time.Since(stored.arrivedAt))
+		}
+		commits, ages = append(commits, stored.Commit), append(ages, age)
+	}
+	return commits, ages
+}
+
+func (s *Store) readAllCommits() []storedCommit {
+	results, commits := make(chan []storedCommit, len(s.logs)), s.commits.list()
 	for diskIndex := range s.logs {
 		go func() {
 			stored, _ := s.readCommits(diskIndex)
@@ -105,12 +161,15 @@ func (s *Store) hashCommit(fields []byte) uint64 {
 }
 
 // readCommits returns the zero value for a slot that is absent, damaged or of another cluster.
-func (s *Store) readCommits(diskIndex int) (commits []control.Commit, fileExists bool) {
+func (s *Store) readCommits(diskIndex int) (commits []storedCommit, fileExists bool) {
 	content, err := os.ReadFile(filepath.Join(s.config.Directories[diskIndex], commitsFileName))
-	commits = make([]control.Commit, s.config.ShardCount)
+	commits = make([]storedCommit, s.config.ShardCount)
 	for index := range min(len(commits), len(content)/commitSlotBytes) {
 		if slot := content[index*commitSlotBytes:]; binary.LittleEndian.Uint64(slot[commitFieldBytes:]) == s.hashCommit(slot[:commitFieldBytes]) {
-			commits[index] = control.Commit{Incarnation: binary.LittleEndian.Uint64(slot), Revision: int64(binary.LittleEndian.Uint64(slot[8:]))}
+			commits[index].Commit = control.Commit{Incarnation: binary.LittleEndian.Uint64(slot), Revision: int64(binary.LittleEndian.Uint64(slot[8:]))}
+			if nanoseconds := int64(binary.LittleEndian.Uint64(slot[commitTimeOffset:])); nanoseconds > 0 {
+				commits[index].arrivedAt = time.Unix(0, nanoseconds)
+			}
 		}
 	}
 	return commits, err == nil
@@ -122,7 +181,7 @@ func (s *Store) saveCommits(diskIndex int) error {
 	defer s.commitFileLocks[diskIndex].Unlock()
 	stored, fileExists := s.readCommits(diskIndex)
 	commits := s.commits.list()
-	if mergeCommits(commits, stored); slices.Equal(commits, stored) {
+	if !mergeCommits(commits, stored) {
 		return nil
 	}
 	content := make([]byte, len(commits)*commitSlotBytes)
@@ -131,6 +190,9 @@ func (s *Store) saveCommits(diskIndex int) error {
 		binary.LittleEndian.PutUint64(slot, commit.Incarnation)
 		binary.LittleEndian.PutUint64(slot[8:], uint64(commit.Revision))
 		binary.LittleEndian.PutUint64(slot[commitFieldBytes:], s.hashCommit(slot[:commitFieldBytes]))
+		if !commit.arrivedAt.IsZero() {
+			binary.LittleEndian.PutUint64(slot[commitTimeOffset:], uint64(commit.arrivedAt.UnixNano()))
+		}
 	}
 	directory := s.config.Directories[diskIndex]
 	file, err := os.OpenFile(filepath.Join(directory, commitsFileName), os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)

@@ -3,6 +3,7 @@ package markerstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -31,6 +32,30 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 		}))
 	}
 	return &control.Empty{}, err
+}
+
+// RecordRetirements implements control.RecordRetirements.
+func (s *Store) RecordRetirements(ctx context.Context, sent *cluster.Roster) (*control.Empty, error) {
+	storedCount := 0
+	for diskIndex, state := range s.config.GetDiskStates() {
+		if !acceptsMarkers(state) {
+			continue
+		}
+		err := s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
+			if stored.LastNodeID > 0 && stored.GetRebuiltIncarnation() == sent.GetRebuiltIncarnation() {
+				merged := mergeMembership(&cluster.Roster{Names: stored.Names, Retired: sent.Retired, RebuiltIncarnation: sent.RebuiltIncarnation}, &stored)
+				stored.Names, stored.Retired, storedCount = merged.Names, merged.Retired, storedCount+1
+			}
+			return stored
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if storedCount == 0 {
+		return nil, fmt.Errorf("no writable disk has a roster of incarnation %d", sent.GetRebuiltIncarnation())
+	}
+	return &control.Empty{}, nil
 }
 
 // mergeMembership returns the Names, Retired and RebuiltIncarnation that follow stored. It keeps each name that sent
