@@ -108,6 +108,9 @@ func (r *replica) takeStep(ctx context.Context, plan *membership.Plan, survey *k
 	default:
 		return
 	}
+	if err == nil { // A log stores the commit of a change only with its next entry. After a crash, the voters would otherwise need this one's disk.
+		err = server.CommitProbe(ctx)
+	}
 	r.logger.Info("change of members", "step", step.Detail, "error", err)
 }
 
