@@ -32,14 +32,14 @@ func (s *simulation) sendSnapshot(sender, receiver *modelSite, isMerge, copiesBy
 	for copyCount := 0; ; copyCount++ {
 		result, err := receiver.catalog.ApplySnapshot(ctx, request)
 		require.NoError(s, err)
-		s.logStep("mirror to %s: %s; %v", receiver.clusterID, s.describeVideo(receiver, s.ids[0]), result.Conflicts)
+		s.logStep("mirror to %s: %s %v; %v", receiver.clusterID, s.describeVideo(receiver, s.ids[0]), s.describeVersions(receiver, s.ids[0]), result.Conflicts)
 		if result.Missing == nil || !copiesBytes {
 			return
 		}
-		require.Less(s, copyCount, 2, "the mirror does not converge")
-		_, err = sender.catalog.GetVersion(ctx, video.Reference{ID: s.ids[0], Version: result.Missing.Version})
+		require.LessOrEqual(s, copyCount, len(request.Source.Versions), "the mirror does not converge")
+		missing, err := sender.catalog.GetVersion(ctx, video.Reference{ID: s.ids[0], Version: result.Missing.Version})
 		require.NoError(s, err, "the sender lacks the missing version")
-		request.Copy, err = receiver.beginCopy(ctx, result.Missing)
+		request.Copy, err = receiver.beginCopy(ctx, &missing.Record)
 		require.NoError(s, err)
 	}
 }
@@ -63,7 +63,7 @@ func (s *simulation) mirrorVideo(copiesBytes bool) {
 	}
 	require.NoError(s, errors.Join(s.standby.local.PutMirrorProgress(s.Context(), progress), s.primary.local.PutMirrorProgress(s.Context(), progress)))
 	if copiesBytes {
-		require.Equal(s, s.describeVideo(s.primary, s.ids[0]), s.describeVideo(s.standby, s.ids[0]))
+		s.requireEqualSites(s.ids[0])
 	}
 }
 
@@ -95,7 +95,7 @@ func (s *simulation) runHistory(history string) {
 		case "failback":
 			partition.recordStates()
 			s.primary, s.standby = s.standby, s.primary
-			s.demoteSite(s.standby, api.StandbyUpdate{})
+			s.demoteSite(s.standby, api.StandbyUpdate{Epoch: s.primary.getSite(s.T).Epoch})
 			s.sendSnapshot(s.standby, s.primary, true, true)
 			s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
 			s.mirrorVideo(true)
@@ -153,7 +153,6 @@ var clockSkews = []time.Duration{40 * time.Second, -40 * time.Second, 3 * time.H
 func (s *simulation) setClockSkew(skew time.Duration) {
 	s.logStep("the clock of %s is ahead by %s", s.primary.clusterID, skew)
 	s.primary.catalog.SetClock(func() time.Time { return time.Now().Add(skew) })
-	s.hasClockSkew = true
 }
 
 func TestSeededHistoriesWithClockSkew(t *testing.T) {

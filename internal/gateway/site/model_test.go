@@ -1,11 +1,11 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -51,7 +51,6 @@ type simulation struct {
 	stopMirrors      context.CancelFunc
 	// maxPendingCount is 1 in the schedules that need the backlog.
 	maxPendingCount int
-	hasClockSkew    bool
 
 	uploads   map[string][]*video.Record
 	timelines map[string][]*period
@@ -89,28 +88,12 @@ func (s *simulation) startMirrors(processCount uint64) {
 
 func (s *simulation) readPermissions(site *modelSite, id string) permissions {
 	ctx, allowed := s.Context(), permissions{}
-	state, err := s.primary.catalog.GetVideoState(ctx, id)
-	require.NoError(s, err)
-	if current := state.GetCurrent(); site == s.primary && current != nil && current.Availability.Allows(time.Now()) {
-		allowed["unmirrored"] = true
-		for _, filePath := range filePaths {
-			allowed["unmirrored/"+filePath] = state.DenyList == nil || !state.DenyList.NewMatcher().Hides(filePath)
-		}
-	}
 	for index, upload := range s.uploads[id] {
-		name := fmt.Sprint("v", index)
-		if !hasKnown(state, upload.Version) { // It was replaced before a promotion, without having been copied.
-			name = "unmirrored"
-		}
-		if placement, err := site.catalog.GetVersion(ctx, upload.Reference()); err == nil && placement.Availability.Allows(time.Now()) {
-			if !placement.FirstCreatedAt.Equal(upload.FirstCreatedAt) && !placement.ExpiresAt.IsZero() && site != s.primary { // A conflict has made it part of another video.
-				name = "unmirrored"
-			}
+		if placement := s.findServedVersion(site, upload); placement != nil && placement.Availability.Allows(time.Now()) {
+			name := fmt.Sprint("v", index)
 			allowed[name] = true
-			if files, err := site.catalog.GetServedFiles(ctx, placement.Reference()); err == nil {
-				for _, filePath := range slices.DeleteFunc(slices.Clone(filePaths), func(filePath string) bool { return !files.Contains(filePath) }) {
-					allowed[name+"/"+filePath] = true
-				}
+			for _, filePath := range s.listServedFiles(site, placement) {
+				allowed[name+"/"+filePath] = true
 			}
 		}
 		if current, err := site.catalog.GetVideoSince(ctx, id, upload.CreatedAt); err == nil && current.Availability.Allows(time.Now()) && (site == s.primary || !upload.CreatedAt.After(current.CreatedAt)) {
@@ -123,9 +106,40 @@ func (s *simulation) readPermissions(site *modelSite, id string) permissions {
 	return allowed
 }
 
-// hasKnown reports whether state has a sibling of version, or the record of its removal.
-func hasKnown(state *catalog.VideoState, version video.Version) bool {
-	return hasSibling(state, version) || slices.ContainsFunc(slices.Collect(maps.Keys(state.RemovalOrders)), version.IsSibling)
+// findServedVersion returns nil unless the site has upload outside its trash.
+func (s *simulation) findServedVersion(site *modelSite, upload *video.Record) *video.Placement {
+	placement, err := site.catalog.GetVersion(s.Context(), upload.Reference())
+	if errors.Is(err, kv.ErrNotFound) {
+		return nil
+	}
+	require.NoError(s, err)
+	return placement
+}
+
+func (s *simulation) listServedFiles(site *modelSite, placement *video.Placement) []string {
+	files, err := site.catalog.GetServedFiles(s.Context(), placement.Reference())
+	if errors.Is(err, kv.ErrNotFound) {
+		return nil
+	}
+	require.NoError(s, err)
+	return slices.DeleteFunc(slices.Clone(filePaths), func(filePath string) bool { return !files.Contains(filePath) })
+}
+
+// describeVersions returns, by the index of its upload, the public files of each version outside the trash.
+func (s *simulation) describeVersions(site *modelSite, id string) map[int]string {
+	descriptions := map[int]string{}
+	for index, upload := range s.uploads[id] {
+		if placement := s.findServedVersion(site, upload); placement != nil {
+			descriptions[index] = fmt.Sprint(s.listServedFiles(site, placement))
+		}
+	}
+	return descriptions
+}
+
+// requireEqualSites applies once the mirror has caught up.
+func (s *simulation) requireEqualSites(id string) {
+	require.Equal(s, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
+	require.Equal(s, s.describeVersions(s.primary, id), s.describeVersions(s.standby, id), "the versions of video %s", id)
 }
 
 func hasSibling(state *catalog.VideoState, version video.Version) bool {
@@ -186,13 +200,16 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 	case "purge":
 		_, err = store.PurgeRetainedVersions(ctx, id, new(retained[0].GetPublicVersion()), video.Precondition{})
 		kind += fmt.Sprint(" v", s.findUpload(&retained[0]))
+	case "expire":
+		err = store.PurgeVersions(s.Context(), retained[0])
+		kind = ""
 	case "withdraw", "release":
-		_, err = store.EditAvailability(ctx, id, video.Precondition{}, func(availability *video.Availability) error {
+		err = store.EditStoredAvailability(ctx, id, video.Precondition{}, func(availability *video.Availability) error {
 			availability.IsWithdrawn = kind == "withdraw"
 			return nil
 		})
 	case "hide":
-		err = store.EditFiles(ctx, id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
+		err = store.HideFiles(ctx, id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
 			return files.DenyList.Hide([]string{filePath}, false)
 		})
 		kind += " " + filePath
@@ -206,13 +223,13 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 			return err
 		})
 	}
-	if s.logStep("%s: %s %s: %v; %s", site.clusterID, kind, id, err, s.describeVideo(site, id)); errors.Is(err, kv.ErrNotFound) || errors.Is(err, videostate.ErrIDInUse) {
+	if s.logStep("%s: %s %s: %v; %s %v", site.clusterID, cmp.Or(kind, "expire"), id, err, s.describeVideo(site, id), s.describeVersions(site, id)); errors.Is(err, kv.ErrNotFound) || errors.Is(err, videostate.ErrIDInUse) {
 		return "", nil
 	}
 	return kind, err
 }
 
-var allWrites = strings.Fields("upload upload upload delete undelete rollback purge withdraw release release hide publish")
+var allWrites = strings.Fields("upload upload upload delete undelete rollback purge expire withdraw release release hide publish")
 
 // runWrites checks after each write what the standby serves, and sometimes that an awaited upload has arrived.
 func (s *simulation) runWrites(count int, processCount uint64) {
@@ -274,7 +291,7 @@ func (s *simulation) waitUntilCaughtUp() {
 		require.Less(s, time.Since(startedAt), 5*time.Minute, "the mirror has not caught up: %+v", site)
 	}
 	for _, id := range s.ids {
-		require.Equal(s, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
+		s.requireEqualSites(id)
 	}
 }
 

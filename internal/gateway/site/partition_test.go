@@ -1,8 +1,8 @@
 package site
 
 import (
+	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
@@ -23,15 +24,16 @@ type partition struct {
 	// uploadCounts has the number of uploads of each ID before the promotion.
 	uploadCounts map[string]int
 	writes       map[*modelSite]map[string][]string
+	// promotedIndexes has the upload that was current on the promoted site at its promotion, or -1.
+	promotedIndexes map[string]int
+	// takenDown has the indexes of the uploads that each site has deleted or purged, and has not restored.
+	takenDown map[*modelSite]map[string]map[int]bool
 	// recordStates sets the other fields.
 	descriptions map[*modelSite]map[string]string
 	currents     map[*modelSite]map[string]*video.Placement
+	versions     map[*modelSite]map[string]map[int]string
 	purged       []video.Reference
-	// hasOwnHides marks an ID that only the promoted site has a deny list for, from a deleted video. A merge keeps that.
-	hasOwnHides map[string]bool
 }
-
-var fileFlags = regexp.MustCompile(" (true|false)")
 
 func (s *simulation) promoteStandby() *partition {
 	promotedAt := map[*modelSite]time.Time{s.primary: s.primary.catalog.Now(), s.standby: s.standby.catalog.Now()}
@@ -40,19 +42,38 @@ func (s *simulation) promoteStandby() *partition {
 	_, err = s.standby.local.PromoteSite(s.Context(), site.Revision)
 	require.NoError(s, err)
 	s.logStep("%s is promoted", s.standby.clusterID)
-	uploadCounts := map[string]int{}
-	for id, uploads := range s.uploads {
-		uploadCounts[id] = len(uploads)
+	p := &partition{
+		simulation: s, uploadCounts: map[string]int{}, promotedIndexes: map[string]int{}, former: s.primary, promoted: s.standby, promotedAt: promotedAt,
+		writes: map[*modelSite]map[string][]string{s.primary: {}, s.standby: {}}, takenDown: map[*modelSite]map[string]map[int]bool{s.primary: {}, s.standby: {}},
 	}
-	return &partition{simulation: s, uploadCounts: uploadCounts, former: s.primary, promoted: s.standby, promotedAt: promotedAt, writes: map[*modelSite]map[string][]string{s.primary: {}, s.standby: {}}}
+	for id, uploads := range s.uploads {
+		p.uploadCounts[id], p.promotedIndexes[id], p.takenDown[s.primary][id] = len(uploads), -1, map[int]bool{}
+		if current, err := s.standby.catalog.GetVideo(s.Context(), id); err == nil {
+			p.promotedIndexes[id] = s.findUpload(&current.Record)
+		}
+		for index := range s.describeVersions(s.standby, id) {
+			p.takenDown[s.primary][id][index] = s.findServedVersion(s.primary, uploads[index]) == nil && !p.hasExpired(id, uploads[index].Version)
+		}
+	}
+	return p
 }
 
 // write omits a release or a publish that has changed nothing on the former primary.
 func (p *partition) write(writer *modelSite, id string, kinds ...string) {
 	before, err := writer.catalog.GetVideoState(p.Context(), id)
 	require.NoError(p, err)
+	servedBefore := p.describeVersions(writer, id)
 	kind, err := p.writeRandomly(writer, id, kinds...)
 	require.NoError(p, err)
+	if p.takenDown[writer][id] == nil {
+		p.takenDown[writer][id] = map[int]bool{}
+	}
+	for index := range servedBefore {
+		p.takenDown[writer][id][index] = kind != ""
+	}
+	for index := range p.describeVersions(writer, id) {
+		p.takenDown[writer][id][index] = false
+	}
 	after, err := writer.catalog.GetVideoState(p.Context(), id)
 	require.NoError(p, err)
 	if isOmitted := writer == p.former && (kind == "release" || kind == "publish") && reflect.DeepEqual(before, after); kind != "" && !isOmitted {
@@ -62,21 +83,16 @@ func (p *partition) write(writer *modelSite, id string, kinds ...string) {
 
 func (p *partition) recordStates() {
 	p.descriptions, p.currents = map[*modelSite]map[string]string{}, map[*modelSite]map[string]*video.Placement{}
-	p.hasOwnHides = map[string]bool{}
+	p.versions = map[*modelSite]map[string]map[int]string{p.former: {}, p.promoted: {}}
 	for _, writer := range []*modelSite{p.former, p.promoted} {
 		p.descriptions[writer], p.currents[writer] = map[string]string{}, map[string]*video.Placement{}
 		for _, id := range p.ids {
-			p.descriptions[writer][id] = p.describeVideo(writer, id)
+			p.descriptions[writer][id], p.versions[writer][id] = p.describeVideo(writer, id), p.describeVersions(writer, id)
 			p.currents[writer][id], _ = writer.catalog.GetVideo(p.Context(), id) // describeVideo has checked the error.
 			state, err := writer.catalog.GetVideoState(p.Context(), id)
 			require.NoError(p, err)
-			if writer == p.former {
-				p.hasOwnHides[id] = state.DenyList == nil
-			} else {
-				p.hasOwnHides[id] = p.hasOwnHides[id] && state.DenyList != nil && state.GetCurrent() == nil
-			}
 			for version := range state.RemovalOrders {
-				if !hasSibling(state, version) { // Otherwise an operator has published it again after a conflict.
+				if !hasSibling(state, version) && !slices.Contains(state.Expired, version) { // An operator may have published a sibling after an earlier conflict.
 					p.purged = append(p.purged, video.Reference{ID: id, Version: version})
 				}
 			}
@@ -90,6 +106,7 @@ func (p *partition) checkFailback() {
 		p.checkWrites(id)
 		p.checkTakedowns(id)
 		p.checkVersionsAreStored(id)
+		p.checkRetainedVersions(id)
 	}
 	for _, reference := range p.purged {
 		if placement, err := p.promoted.catalog.GetVersion(p.Context(), reference); err == nil {
@@ -108,28 +125,62 @@ func (p *partition) checkVersionsAreStored(id string) {
 		current := currents[id]
 		if current == nil || p.isPurged(current) {
 			continue
+		} else if p.findUpload(&current.Record) == p.promotedIndexes[id] && p.hasExpired(id, current.Version) { // The other site has replaced it.
+			continue
 		}
-		isStored := slices.ContainsFunc([]*modelSite{p.former, p.promoted}, func(site *modelSite) bool {
-			state, err := site.catalog.GetVideoState(p.Context(), id)
-			require.NoError(p, err)
-			return hasSibling(state, current.Version)
-		})
-		require.True(p, isStored, "neither site has v%d of video %s, which was current on %s", p.findUpload(&current.Record), id, writer.clusterID)
+		require.True(p, p.isStored(id, current.Version), "neither site has v%d of video %s, which was current on %s", p.findUpload(&current.Record), id, writer.clusterID)
 	}
+}
+
+func (p *partition) hasStateOnEitherSite(id string, isAccepted func(*catalog.VideoState) bool) bool {
+	return slices.ContainsFunc([]*modelSite{p.former, p.promoted}, func(site *modelSite) bool {
+		state, err := site.catalog.GetVideoState(p.Context(), id)
+		require.NoError(p, err)
+		return isAccepted(state)
+	})
+}
+
+func (p *partition) isStored(id string, version video.Version) bool {
+	return p.hasStateOnEitherSite(id, func(state *catalog.VideoState) bool { return hasSibling(state, version) })
+}
+
+func (p *partition) hasExpired(id string, version video.Version) bool {
+	return p.hasStateOnEitherSite(id, func(state *catalog.VideoState) bool { return slices.ContainsFunc(state.Expired, version.IsSibling) })
+}
+
+// checkRetainedVersions requires that a version is served unless a site has taken it down, and then at most with a withdrawal.
+func (p *partition) checkRetainedVersions(id string) {
+	merged, allowed := p.describeVersions(p.promoted, id), p.readPermissions(p.promoted, id)
+	for writer, takenDown := range p.takenDown {
+		for index, isTakenDown := range takenDown[id] {
+			require.False(p, isTakenDown && allowed[fmt.Sprint("v", index)], "the merge serves v%d of video %s, which %s has taken down", index, id, writer.clusterID)
+		}
+	}
+	for index, upload := range p.uploads[id] {
+		formerFiles, isOnFormer := p.versions[p.former][id][index]
+		promotedFiles, isOnPromoted := p.versions[p.promoted][id][index]
+		files, isServed := merged[index]
+		require.False(p, isServed && !isOnFormer && !isOnPromoted, "the merge has restored v%d of video %s, which neither site had", index, id)
+		for _, filePath := range filePaths {
+			require.False(p, strings.Contains(files, filePath) && !strings.Contains(formerFiles+promotedFiles, filePath) && !p.hasPublish(id),
+				"the merge has published %s of v%d of video %s", filePath, index, id)
+			require.False(p, strings.Contains(files, filePath) && isOnFormer != isOnPromoted && index >= p.uploadCounts[id] && !strings.Contains(formerFiles+promotedFiles, filePath),
+				"the publish of one site applies to %s of v%d of video %s, which only the other had", filePath, index, id)
+		}
+		if index >= p.uploadCounts[id] && (isOnFormer || isOnPromoted) && !isServed {
+			require.True(p, p.isStored(id, upload.Version) && p.hasConflict(id), "the merge has dropped v%d of video %s", index, id)
+		}
+	}
+}
+
+func (p *partition) hasPublish(id string) bool {
+	return slices.Contains(p.writes[p.former][id], "publish") || slices.Contains(p.writes[p.promoted][id], "publish")
 }
 
 func (p *partition) checkWrites(id string) {
 	former, promoted, merged := p.descriptions[p.former][id], p.descriptions[p.promoted][id], p.describeVideo(p.promoted, id)
 	formerWrites, promotedWrites := p.writes[p.former][id], p.writes[p.promoted][id]
-	// With different clocks, a mirrored write may pass for the promoted site's own, which must be reported.
-	if len(promotedWrites) == 0 && !p.isPurged(p.currents[p.former][id]) && (!p.hasClockSkew || !p.hasConflict(id)) {
-		if p.hasOwnHides[id] {
-			formerFlags, mergedFlags := fileFlags.FindAllString(former, -1), fileFlags.FindAllString(merged, -1)
-			for index := range min(len(formerFlags), len(mergedFlags)) {
-				require.False(p, formerFlags[index] == " false" && mergedFlags[index] == " true", "the merge has published %s of video %s", filePaths[index], id)
-			}
-			former, merged = fileFlags.ReplaceAllString(former, ""), fileFlags.ReplaceAllString(merged, "")
-		}
+	if len(promotedWrites) == 0 && !p.isPurged(p.currents[p.former][id]) {
 		require.Equal(p, former, merged, "only the former primary has written video %s", id)
 	} else if len(promotedWrites) > 0 && promotedWrites[len(promotedWrites)-1] == "upload" {
 		require.Equal(p, strings.Fields(promoted)[0], strings.Fields(merged)[0], "the merge has replaced the new primary's upload of video %s", id)

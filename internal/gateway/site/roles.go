@@ -266,13 +266,16 @@ func (s *Server) settlePeer(ctx context.Context, known *catalog.SiteState, clust
 	if !known.AwaitsMerge() || known.PeerID != clusterID {
 		return nil
 	}
-	_, err := s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {
+	state, err := s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {
 		if state.Revision == known.Revision {
 			state.IsPeerSettled, state.BaseEpoch, state.BaseIncarnation = true, 0, 0
 		}
 		return nil
 	})
-	return err
+	if err != nil || !state.IsPeerSettled {
+		return err
+	}
+	return s.catalog.DeleteDivergences(ctx)
 }
 
 // DeleteProgress implements DELETE /v1/mirror/progress.

@@ -26,6 +26,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 const (
@@ -127,7 +128,7 @@ func (s *Server) ApplySnapshots(writer http.ResponseWriter, request *http.Reques
 	var writes sync.WaitGroup
 	for index, snapshot := range list.Snapshots {
 		if missing := firstCopies[snapshot.ID]; missing != nil {
-			results[index] = newSnapshotResult(snapshot.ID, catalog.MirrorResult{Missing: missing})
+			results[index] = newSnapshotResult(snapshot.ID, catalog.MirrorResult{Missing: &videostate.SnapshotVersion{Version: missing.Version, FragmentBytes: missing.FragmentBytes}})
 			continue
 		}
 		writes.Go(func() {
@@ -170,8 +171,31 @@ func (s *Server) applySnapshot(ctx context.Context, list *api.SnapshotList, inde
 	} else if request.Source.ID != snapshot.ID || sibling != nil && sibling.ID != snapshot.ID {
 		return result, false, api.NewProblem(http.StatusBadRequest, "the snapshot is of video %.140q, expected %.140q", request.Source.ID, snapshot.ID)
 	}
+	for _, name := range snapshot.UnreadableVersions {
+		version, err := video.ParseVersion(name)
+		if err != nil {
+			return result, false, api.NewProblem(http.StatusBadRequest, "unreadable_versions: %s", err)
+		}
+		request.Unreadable = append(request.Unreadable, version)
+	}
+	if request.Source.IsUnknown() && !list.IsMerge {
+		var err error
+		if request.MayLackDeletes, err = s.mayLackDeletes(ctx); err != nil {
+			return result, false, err
+		}
+	}
 	applied, err := s.catalog.ApplySnapshot(ctx, request)
 	return newSnapshotResult(snapshot.ID, applied), applied.IsCopyCommitted, err
+}
+
+// mayLackDeletes reports whether the primary may have forgotten a delete that this standby has not applied.
+func (s *Server) mayLackDeletes(ctx context.Context) (bool, error) {
+	state, err := s.catalog.GetSite(ctx)
+	if err != nil || s.catalog.Now().Sub(state.Since) <= catalog.MaxMirrorGap {
+		return false, err
+	}
+	list, err := listProgress(ctx, s.catalog)
+	return s.catalog.Now().Sub(getLeaseStart(list, s.clusterID, &state)) > catalog.MaxMirrorGap, err
 }
 
 func newSnapshotResult(id string, applied catalog.MirrorResult) api.SnapshotResult {

@@ -224,7 +224,7 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 			return transition{}, err
 		}
 		prepared.conditions = append(prepared.conditions, stored.isUnchanged())
-		if prepared.operations = append(prepared.operations, retirePlacement(&stored.Placement, removal.Order, command.Now)...); !isStaging {
+		if prepared.operations = append(prepared.operations, retirePlacement(&stored.Placement, removal, command.Now)...); !isStaging {
 			prepared.operations = append(prepared.operations, putRestriction(Restriction{Reference: stored.Reference()}))
 		}
 	}

@@ -23,7 +23,16 @@ func putDeletions(id string, deletions schema.Deletions) clientv3.Op {
 }
 
 func putRemovedVersion(reference video.Reference, order uint64) clientv3.Op {
-	return clientv3.OpPut(schema.FormatVersionKey(schema.DeletionPrefix, reference), schema.EncodeValue(schema.DecodeTime(order)))
+	return putRemoval(reference, videostate.Removal{Order: order})
+}
+
+// putRemoval stores an expiry as the TrashOrder of a schema.Deletions, and any other removal as its ErasureOrder, which is a time.
+func putRemoval(reference video.Reference, removal videostate.Removal) clientv3.Op {
+	value := schema.Deletions{ErasureOrder: removal.Order}
+	if removal.IsExpiry {
+		value = schema.Deletions{TrashOrder: removal.Order}
+	}
+	return clientv3.OpPut(schema.FormatVersionKey(schema.DeletionPrefix, reference), schema.EncodeValue(value))
 }
 
 // GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
@@ -65,6 +74,9 @@ func (l *Leadership) ExpireDeletions(ctx context.Context, shardIndex int, now ti
 			}
 			conditions := []clientv3.Cmp{kv.HasRevision(key, entry.ModRevision), kv.HasRevision(schema.CurrentPrefix+id, state.currentRevision)}
 			attempt = &change{conditions: conditions, operations: []clientv3.Op{clientv3.OpDelete(key)}}
+			if !isOfVersion && state.Current == nil {
+				attempt.operations = append(attempt.operations, clientv3.OpDelete(schema.MirroredOrdersPrefix+id))
+			}
 			return attempt, nil
 		})
 	})

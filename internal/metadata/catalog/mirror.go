@@ -24,10 +24,17 @@ const MirrorTicketLifetime = intentRetention / 2
 
 var (
 	// ErrTicketExpired refuses a snapshot that may be older than one which the catalog has forgotten.
-	ErrTicketExpired = fmt.Errorf("%w: the mirror's ticket has expired", kv.ErrUnavailable)
-	errSuperseded    = errors.New("a later snapshot has been applied")
-	errMerged        = errors.New("the video has been merged")
+	ErrTicketExpired    = fmt.Errorf("%w: the mirror's ticket has expired", kv.ErrUnavailable)
+	errSuperseded       = errors.New("a later snapshot has been applied")
+	errNoCurrentVersion = errors.New("the ID has no current version")
+	errMerged           = errors.New("the video has been merged")
 )
+
+// MaxMirrorGap is the longest time for which a site certainly remembers a delete, which may have been mirrored to it.
+const MaxMirrorGap = DeletionRetention - videostate.MaxDeleteAge
+
+// mirrorContextKey marks the writes of ApplySnapshot, whose conditions cover the site's role.
+type mirrorContextKey struct{}
 
 // MirrorTicket is issued by the receiver of a snapshot before that is read.
 type MirrorTicket struct {
@@ -64,12 +71,15 @@ type MirrorRequest struct {
 	// Copy, unless nil, is a pending upload of a sibling.
 	Copy      *video.Record
 	RetainFor time.Duration
+	// Unreadable and MayLackDeletes are those of videostate.Mirror.
+	Unreadable     []video.Version
+	MayLackDeletes bool
 }
 
 // MirrorResult is that of ApplySnapshot.
 type MirrorResult struct {
-	// Missing is the source's record whose bytes are needed, or nil.
-	Missing   *video.Record
+	// Missing is the source's version whose bytes are needed next, or nil.
+	Missing   *videostate.SnapshotVersion
 	Conflicts []string
 	// IsSuperseded means that the request should be repeated with a new snapshot.
 	IsChanged, IsSuperseded bool
@@ -92,25 +102,31 @@ func (c *Catalog) GetSnapshots(ctx context.Context, ids []string) (snapshots []*
 		if len(inShard) == 0 {
 			return nil
 		}
-		results, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(schema.FenceKey))
+		results, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(schema.FenceKey), clientv3.OpGet(schema.SiteFenceKey))
 		if err != nil {
 			return err
 		}
 		var fence cluster.Fence
-		if _, err := schema.DecodeOptionalValue(results[0], &fence); err != nil {
-			return err
+		var site siteFence
+		_, siteErr := schema.DecodeOptionalValue(results[1], &site)
+		if _, err := schema.DecodeOptionalValue(results[0], &fence); err != nil || siteErr != nil {
+			return cmp.Or(err, siteErr)
 		}
 		states, err := shard.readVideoStates(ctx, inShard)
 		for _, state := range states {
-			byShard[shard.Index] = append(byShard[shard.Index], &Snapshot{*state.newSnapshot(), fence.Incarnation, revision})
+			snapshot := &Snapshot{*state.newSnapshot(c.Now()), fence.Incarnation, revision}
+			if err := shard.addDivergence(ctx, snapshot, site.Site); err != nil {
+				return err
+			}
+			byShard[shard.Index] = append(byShard[shard.Index], snapshot)
 		}
 		return err
 	})
 	return slices.Concat(byShard...), err
 }
 
-func (s *VideoState) newSnapshot() *videostate.Snapshot {
-	snapshot := &videostate.Snapshot{ID: s.ID, DeletionOrder: s.GetLastOrder(), DenyList: *cmp.Or(s.DenyList, &video.DenyList{})}
+func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
+	snapshot := &videostate.Snapshot{ID: s.ID, DeletionOrder: s.GetLastOrder(), Expired: s.Expired, DenyList: *cmp.Or(s.DenyList, &video.DenyList{})}
 	snapshot.Removed = slices.SortedFunc(maps.Keys(s.RemovalOrders), func(a, b video.Version) int { return bytes.Compare(a[:], b[:]) })
 	state := videostate.State{Deletions: s.Deletions}
 	if current := s.GetCurrent(); current != nil {
@@ -131,11 +147,18 @@ func (s *VideoState) newSnapshot() *videostate.Snapshot {
 				snapshot.Deleter = video.Actor{}
 			}
 		}
-		listed := videostate.SnapshotVersion{Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt}
+		listed := videostate.SnapshotVersion{
+			Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt, CreatedAt: version.CreatedAt,
+			CommitOrder: version.GetCommitOrder(), FragmentBytes: version.FragmentBytes, IsTrashed: !version.ExpiresAt.IsZero() && state.IsTrashed(&version.Record),
+		}
 		if version.ExpiresAt.IsZero() || !version.Deletion.IsZero() {
 			listed.Availability = version.Availability
 		}
 		snapshot.Versions = append(snapshot.Versions, listed)
+	}
+	if snapshot.Current == nil {
+		restrictions := s.GetRestrictions(now)
+		snapshot.Deletion, snapshot.DeletedAvailability, snapshot.AvailabilityOrder = restrictions.Deletion, restrictions.Availability, restrictions.AvailabilityOrder
 	}
 	return snapshot
 }
@@ -151,7 +174,7 @@ func (c *Catalog) ApplySnapshot(ctx context.Context, request MirrorRequest) (res
 		return result, err
 	}
 	m := &mirroring{Catalog: c, MirrorRequest: request, shard: c.getShard(id), id: id}
-	if err = c.runConfirmed(ctx, id, m.applySteps); errors.Is(err, errSuperseded) {
+	if err = c.runConfirmed(context.WithValue(ctx, mirrorContextKey{}, true), id, m.applySteps); errors.Is(err, errSuperseded) {
 		return MirrorResult{IsSuperseded: true}, nil
 	} else if errors.Is(err, errMerged) {
 		err = nil
@@ -167,18 +190,19 @@ type mirroring struct {
 	id     string
 	result MirrorResult
 	// The last step sets these.
-	state    *storedState
-	target   *videostate.Snapshot
-	purged   []*video.Record // to be removed before the next step
-	isMerged bool
+	state           *storedState
+	action          videostate.Mirror
+	purged, expired []*video.Record   // to be removed before the next step
+	divergence      *storedDivergence // nil outside a merge
+	isMerged        bool
 }
 
 // applySteps changes the files' rules before the current version, and again after it, because only a video has them.
 func (m *mirroring) applySteps(ctx context.Context) error {
 	getHistory(ctx).requiresRange = true
 	needsFileStep := m.Source.HasFileRules() || m.Source.DenyList.Sequence > 0 || slices.ContainsFunc(m.Source.Versions, func(version videostate.SnapshotVersion) bool { return version.PatternOrder > 0 })
-	if needsFileStep {
-		if err := m.shard.update(ctx, m.prepareFileStep); err != nil {
+	if needsFileStep = needsFileStep || m.Source.Current == nil; needsFileStep {
+		if err := m.applyFileSteps(ctx); err != nil {
 			return err
 		}
 	}
@@ -188,27 +212,89 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 			return next, err
 		}); err != nil {
 			return err
-		} else if _, err := m.purgeBatches(ctx, m.id, nil, divideIntoPurgeBatches(m.purged), removal{videostate.OperationPurge, m.needsNotices()}); err != nil {
-			return err
+		}
+		for operation, records := range map[videostate.Operation][]*video.Record{videostate.OperationPurge: m.purged, videostate.OperationExpire: m.expired} {
+			if _, err := m.purgeBatches(ctx, m.id, nil, divideIntoPurgeBatches(records), removal{operation, m.needsNotices()}); err != nil {
+				return err
+			}
 		}
 	}
 	if needsFileStep || len(m.state.Retained) > 0 || !m.result.IsChanged && m.state.Current != nil {
-		if err := m.shard.update(ctx, m.prepareFileStep); err != nil {
+		if err := m.applyFileSteps(ctx); err != nil {
 			return err
 		}
 	}
-	m.result.IsCopyCommitted = m.Copy != nil && (m.state.FindRetained(m.Copy.Version) != nil || m.state.Current != nil && m.state.Current.Version == m.Copy.Version)
-	if m.result.Missing = m.state.FindMissing(m.target); !m.IsMerge || m.result.Missing != nil {
+	m.result.IsCopyCommitted = m.Copy != nil && m.state.HasVersion(m.Copy.Version)
+	if err := m.findMissing(ctx); err != nil {
+		return err
+	} else if m.isMerged = m.IsMerge && m.result.Missing == nil; !m.isMerged && (m.IsMerge || m.Source.GetTakedownOrders() == videostate.TakedownOrders{}) {
 		return nil
 	}
-	m.isMerged = true
-	return m.shard.update(ctx, func(ctx context.Context) (*change, error) {
-		guard, _, err := m.prepareGuard(ctx)
+	return m.shard.update(ctx, m.prepareLastStep)
+}
+
+// applyFileSteps takes one step for a video, and up to two for an absent one.
+func (m *mirroring) applyFileSteps(ctx context.Context) error {
+	for isConverged := false; !isConverged; {
+		if err := m.shard.update(ctx, func(ctx context.Context) (next *change, err error) {
+			if next, err = m.prepareFileStep(ctx); errors.Is(err, errNoCurrentVersion) {
+				next, err = m.prepareRestrictionsOfAbsentVideo(ctx)
+				isConverged = next == nil
+			} else {
+				isConverged = true
+			}
+			return next, err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findMissing omits the replaced versions that the operator of a standby has purged, and those that have expired before a merge.
+func (m *mirroring) findMissing(ctx context.Context) error {
+	var local *videostate.Snapshot
+	for _, missing := range m.action.ListMissing(&m.state.State) {
+		isNeeded := missing.IsConflicting || missing.Version == m.action.Source.Current.Version || m.state.FindSibling(missing.Version) != nil
+		if !isNeeded && local == nil {
+			state, err := m.GetVideoState(ctx, m.id)
+			if err != nil {
+				return err
+			}
+			local = state.newSnapshot(m.Now())
+		}
+		if isNeeded || !local.HasRemovedEarly(missing.Version) && (!m.IsMerge || !local.HasRemoved(missing.Version)) {
+			m.result.Missing = &missing
+			break
+		}
+	}
+	return nil
+}
+
+// prepareLastStep records that the source's takedowns are applied, and the end of a merge.
+func (m *mirroring) prepareLastStep(ctx context.Context) (*change, error) {
+	guard, site, err := m.prepareGuard(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if m.IsMerge {
+		local, err := m.loadDivergence(ctx, site)
 		if err != nil {
 			return nil, err
+		} else if stored := m.divergence; stored.revision > 0 || len(m.result.Conflicts) > 0 {
+			stored.EndMerge(local, &m.Source.Snapshot)
+			guard.addChange(stored.prepareWrite())
 		}
-		return m.addGuard(ctx, nil, guard), nil
-	})
+	}
+	operations, err := m.prepareMirroredOrders(ctx)
+	if guard.operations = append(guard.operations, operations...); err != nil {
+		return nil, err
+	}
+	return m.addGuard(ctx, nil, guard), nil
+}
+
+func (c *change) addChange(other *change) {
+	c.conditions, c.operations = append(c.conditions, other.conditions...), append(c.operations, other.operations...)
 }
 
 // resolveTarget returns what the ID is to become. The caller's conditions must be from earlier reads.
@@ -216,17 +302,23 @@ func (m *mirroring) resolveTarget(ctx context.Context, site video.Site) (*videos
 	if !m.IsMerge {
 		return &m.Source.Snapshot, nil
 	}
-	local, err := m.GetVideoState(ctx, m.id)
+	local, err := m.loadDivergence(ctx, site)
 	if err != nil {
 		return nil, err
 	}
-	merged, conflicts := videostate.Merge(local.newSnapshot(), &m.Source.Snapshot, site)
+	merged, conflicts := videostate.Merge(videostate.MergeInput{
+		Local: local, Former: &m.Source.Snapshot, Divergence: &m.divergence.Divergence, MayLackDeletes: m.Now().Sub(site.Since) > MaxMirrorGap,
+	})
+	m.addConflicts(conflicts...)
+	return merged, nil
+}
+
+func (m *mirroring) addConflicts(conflicts ...string) {
 	for _, conflict := range conflicts {
-		if !slices.Contains(m.result.Conflicts, conflict) {
+		if conflict != "" && !slices.Contains(m.result.Conflicts, conflict) {
 			m.result.Conflicts = append(m.result.Conflicts, conflict)
 		}
 	}
-	return merged, nil
 }
 
 // prepareGuard returns the change that lets no older snapshot follow. It has no operation if that is stored.
@@ -245,7 +337,7 @@ func (m *mirroring) prepareGuard(ctx context.Context) (guard *change, site video
 	}
 	key, stored := schema.FormatVersionKey(schema.UploadPrefix, video.Reference{ID: m.id}), mirrorGuard{}
 	revision, err := m.shard.ReadValue(ctx, key, &stored)
-	guard = &change{conditions: []clientv3.Cmp{hasRole, kv.HasRevision(key, revision)}, isMirrored: true}
+	guard = &change{conditions: []clientv3.Cmp{hasRole, kv.HasRevision(key, revision)}}
 	position := [3]uint64{uint64(m.Ticket.SiteRevision), m.Source.Incarnation, uint64(m.Source.Revision)}
 	if order := slices.Compare(position[:], stored.Position[:]); stored.IsMerged && stored.Position[0] == position[0] {
 		err, m.result.Conflicts = cmp.Or(err, errMerged), stored.Conflicts
@@ -264,8 +356,10 @@ func (m *mirroring) addGuard(ctx context.Context, next, guard *change) *change {
 	} else if next == nil {
 		next = guard
 	} else {
-		next.conditions, next.operations = append(next.conditions, guard.conditions...), append(next.operations, guard.operations...)
-		next.isMirrored, m.result.IsChanged = true, true
+		if next.addChange(guard); m.divergence != nil {
+			next.addChange(m.divergence.prepareWrite())
+		}
+		m.result.IsChanged = true
 	}
 	if len(m.result.Conflicts) > 0 && (next != guard || m.isMerged) {
 		next.changes = append(next.changes, videostate.NewChange(m.id, videostate.OperationConflict, nil, getActor(ctx), m.Now()))
@@ -282,20 +376,29 @@ func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLas
 	state, err := m.shard.readAllVersions(ctx, m.id)
 	if err != nil {
 		return nil, false, err
-	} else if m.target, err = m.resolveTarget(ctx, site); err != nil {
+	}
+	m.state, m.action = state, videostate.Mirror{Copy: m.Copy, Unreadable: m.Unreadable, RetainFor: m.RetainFor, MayLackDeletes: m.MayLackDeletes}
+	if m.action.Source, err = m.resolveTarget(ctx, site); err != nil {
 		return nil, false, err
 	}
-	if m.state, m.purged = state, state.ListPurged(m.target); len(m.purged) > 0 { // An undelete would serve them again.
-		m.result.IsChanged = true
-		return m.addGuard(ctx, nil, guard), false, nil
+	m.purged, m.expired = nil, state.ListSuperseded()
+	for _, record := range state.ListPurged(m.action.Source) {
+		if m.action.Source.HasRemovedEarly(record.Version) {
+			m.purged = append(m.purged, record)
+		} else {
+			m.expired = append(m.expired, record)
+		}
 	}
-	command := m.newCommand(ctx, videostate.Mirror{Source: m.target, Copy: m.Copy, RetainFor: m.RetainFor}, video.Precondition{})
-	applied, err := state.prepareCommand(command)
+	if len(m.purged)+len(m.expired) > 0 { // An undelete would serve them again.
+		return m.addGuard(ctx, &change{}, guard), false, nil
+	}
+	m.addConflicts(m.action.FindConflict(&state.State))
+	applied, err := state.prepareCommand(m.newCommand(ctx, m.action, video.Precondition{}))
 	if err != nil || applied.change == nil {
 		return m.addGuard(ctx, nil, guard), true, err
 	}
 	switch next = applied.change; {
-	case m.Copy != nil && state.records[m.Copy.Version] == nil && applied.FindSibling(m.Copy.Version) != nil && state.FindSibling(m.Copy.Version) == nil:
+	case m.Copy != nil && !state.HasVersion(m.Copy.Version) && applied.HasVersion(m.Copy.Version):
 		err = m.addCopy(ctx, next, state)
 	case applied.Current != nil:
 		patterns, listErr := m.ListPatternMarkers(ctx, applied.Current.Reference())
@@ -305,7 +408,7 @@ func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLas
 		return nil, false, err
 	}
 	// A first copy, which is the most frequent step, then needs no further read.
-	if isLast = !m.IsMerge && len(state.records) == 0; isLast {
+	if isLast = !m.IsMerge && len(state.records) == 0 && applied.Current != nil; isLast {
 		m.state = &storedState{State: applied.State}
 	}
 	return m.addGuard(ctx, next, guard), isLast, nil
@@ -314,7 +417,7 @@ func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLas
 // addCopy extends next by the commit of the upload. A first version gets public files only together with the deny list.
 func (m *mirroring) addCopy(ctx context.Context, next *change, state *storedState) error {
 	reference := m.Copy.Reference()
-	if version := m.target.FindVersion(reference.Version); version != nil && len(version.Patterns) > 0 && (state.Current != nil || len(m.target.DenyList.Entries) == 0) {
+	if version := m.action.Source.FindVersion(reference.Version); version != nil && len(version.Patterns) > 0 && (state.Current != nil || len(m.action.Source.DenyList.Entries) == 0) {
 		next.operations = append(next.operations, putInitialPatterns(m.Copy, version.Patterns)...)
 		next.markers.Markers = append(next.markers.Markers, newPatternMarkers(reference, version.Patterns, patternOrder{Order: 1})...)
 	} else {
@@ -330,32 +433,28 @@ func (m *mirroring) addCopy(ctx context.Context, next *change, state *storedStat
 	return err
 }
 
-// prepareHidesOfAbsentVideo keeps an undelete or the next upload from publishing a file that the source has hidden.
-// It removes no entry, because the patterns of the trash cannot be edited.
-func (m *mirroring) prepareHidesOfAbsentVideo(ctx context.Context) (*change, error) {
-	if len(m.Source.DenyList.Entries) == 0 || !m.IsMerge && m.Source.Current != nil {
+// prepareRestrictionsOfAbsentVideo keeps an undelete or the next upload from publishing what the source has hidden or
+// withdrawn. It removes no entry of the deny list, because the patterns of the trash cannot be edited.
+func (m *mirroring) prepareRestrictionsOfAbsentVideo(ctx context.Context) (*change, error) {
+	if len(m.Source.DenyList.Entries) == 0 && m.Source.DeletedAvailability.IsZero() {
 		return nil, nil
-	}
-	var list video.DenyList
-	key := formatDenyListKey(m.id)
-	revision, err := m.shard.ReadValue(ctx, key, &list)
-	if err != nil {
-		return nil, err
 	}
 	guard, site, err := m.prepareGuard(ctx)
 	if err != nil {
 		return nil, err
 	}
-	target, err := m.resolveTarget(ctx, site)
-	if err != nil || target.Current != nil {
+	state, err := m.shard.readAllVersions(ctx, m.id)
+	if err != nil || state.Current != nil {
 		return nil, err
-	} else if isChanged, _ := videostate.AddHides(&list, &target.DenyList); !isChanged {
-		return nil, nil
 	}
-	list.IsIncomplete = list.IsIncomplete || list.Sequence == 0 && target.DenyList.IsIncomplete
-	next := m.replaceDenyList(m.id, &list, getHistory(ctx).incarnation, nil, false)
-	next.conditions = []clientv3.Cmp{kv.HasRevision(key, revision), kv.HasRevision(schema.CurrentPrefix+m.id, 0)}
-	next.changes = []videostate.Change{videostate.NewChange(m.id, videostate.OperationPublicFiles, nil, getActor(ctx), m.Now())}
+	target, err := m.resolveTarget(ctx, site)
+	if err != nil {
+		return nil, err
+	}
+	next, err := m.prepareDenyListStep(ctx, state, new(target.GetTrashRestrictions()), m.RetainFor)
+	if err != nil || next == nil {
+		return nil, err
+	}
 	return m.addGuard(ctx, next, guard), nil
 }
 
@@ -363,7 +462,7 @@ func (m *mirroring) prepareHidesOfAbsentVideo(ctx context.Context) (*change, err
 func (m *mirroring) prepareFileStep(ctx context.Context) (*change, error) {
 	files, conditions, err := m.readFileEdit(ctx, m.id, video.Precondition{})
 	if errors.Is(err, kv.ErrNotFound) {
-		return m.prepareHidesOfAbsentVideo(ctx)
+		return nil, errNoCurrentVersion
 	} else if err != nil {
 		return nil, err
 	}
@@ -372,7 +471,7 @@ func (m *mirroring) prepareFileStep(ctx context.Context) (*change, error) {
 		return nil, err
 	}
 	target, err := m.resolveTarget(ctx, site)
-	if err != nil || target.Current == nil && target.DeletionOrder == 0 {
+	if err != nil || target.IsUnknown() {
 		return nil, err
 	}
 	isEqual := slices.EqualFunc(files.DenyList.Entries, target.DenyList.Entries, func(a, b video.DenyEntry) bool {

@@ -260,7 +260,13 @@ func (c *Catalog) preparePurge(ctx context.Context, batch []*video.Record, kind 
 	if err != nil {
 		return nil, nil, err
 	}
-	command := c.newCommand(ctx, videostate.Remove{Operation: kind.operation, Records: batch}, video.Precondition{})
+	action := videostate.Remove{Operation: kind.operation, Records: batch}
+	if kind.operation == videostate.OperationExpire {
+		if action.RecordsExpiry, err = c.RecordsSiteFacts(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	command := c.newCommand(ctx, action, video.Precondition{})
 	command.NeedsNotices = kind.needsNotices
 	next, err := state.prepareCommand(command)
 	purged = slices.DeleteFunc(slices.Clone(batch), func(listed *video.Record) bool {

@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // maxRecoveryAttempts bounds the conflicts of one video with clients' deletes.
@@ -226,7 +227,7 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	var swap []clientv3.Op
 	isOfCurrentKey := func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == schema.CurrentPrefix+state.ID }
 	for _, removed := range recovery.Removed {
-		if operations := retirePlacement(&removed.Placement, removalOrder, now); removed == current {
+		if operations := retirePlacement(&removed.Placement, videostate.Removal{Order: removalOrder}, now); removed == current {
 			swap = operations
 		} else {
 			steps = append(steps, operations)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"math"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -41,9 +40,9 @@ func (c *Catalog) ListRemovalMarkers(ctx context.Context, shardIndex int, refere
 				markers.Successor = []video.Marker{videostate.NewDeletionMarker(reference.ID, order, state.TrashOrder > 0)}
 			}
 		}
-		removedAt := time.Unix(0, math.MaxInt64) // for a version that never had a record
-		_, err = schema.DecodeOptionalValue(results[3], &removedAt)
-		markers.Removed = append(markers.Removed, videostate.NewRemovalMarker(reference, schema.EncodeTime(removedAt)))
+		removal := schema.Deletions{ErasureOrder: math.MaxInt64} // for a version that never had a record
+		_, err = schema.DecodeOptionalValue(results[3], &removal)
+		markers.Removed = append(markers.Removed, videostate.NewRemovalMarker(reference, removal.GetLastOrder()))
 		return err
 	})
 	if err != nil {

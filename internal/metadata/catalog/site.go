@@ -179,23 +179,31 @@ func (s *shard) isMirrored(ctx context.Context) (bool, error) {
 	return err == nil && known.Revision > 0, err
 }
 
-// listSiteConditions returns those of a change by the actor of ctx. A standby accepts the removal of retained versions, and takedowns during a rebuild.
-func (s *shard) listSiteConditions(ctx context.Context, next *change) ([]clientv3.Cmp, error) {
-	if len(next.changes) == 0 || next.isMirrored || getActor(ctx) == (video.Actor{}) || getHistory(ctx) == nil {
-		return nil, nil
-	} else if operation := next.changes[0].Operation; operation == videostate.OperationPurge || operation == videostate.OperationErase {
-		return nil, nil
+// prepareSiteChange returns what the site's role adds to a change by the actor of ctx. A standby accepts the removal of
+// retained versions, and takedowns during a rebuild.
+func (s *shard) prepareSiteChange(ctx context.Context, next *change) (*change, error) {
+	if len(next.changes) == 0 || ctx.Value(mirrorContextKey{}) != nil || getActor(ctx) == (video.Actor{}) || getHistory(ctx) == nil || next.changes[0].Operation == videostate.OperationExpire {
+		return &change{}, nil
 	}
-	condition, err := s.requireSite(ctx, func(state SiteState) error {
-		if state.IsStandby {
+	var site video.Site
+	operation := next.changes[0].Operation
+	hasRole, err := s.requireSite(ctx, func(state SiteState) error {
+		if site = state.Site; state.IsStandby && operation != videostate.OperationPurge && operation != videostate.OperationErase {
 			return ErrStandby
 		}
 		return nil
 	})
+	added := &change{}
 	if errors.Is(err, registry.ErrRebuilding) {
-		return nil, nil
+		return added, nil
+	} else if err == nil && (site.AwaitsMerge() || site.BaseEpoch > 0) {
+		added, err = s.recordWrite(ctx, site, next)
 	}
-	return []clientv3.Cmp{condition}, err
+	if err != nil {
+		return nil, err
+	}
+	added.conditions = append(added.conditions, hasRole)
+	return added, nil
 }
 
 // PutMirrorProgress stores the checkpoint of one mirror process. No backup has it.

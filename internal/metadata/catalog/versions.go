@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 // RetirementGrace is how long the copies of a deleted version or an aborted upload remain stored,
@@ -59,14 +60,14 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 }
 
 // retirePlacement returns the operations that remove the keys of a version and retire all its copies.
-func retirePlacement(placement *video.Placement, removalOrder uint64, now time.Time) []clientv3.Op {
+func retirePlacement(placement *video.Placement, removal videostate.Removal, now time.Time) []clientv3.Op {
 	reference := placement.Reference()
 	return []clientv3.Op{
 		clientv3.OpDelete(schema.FormatRecordKey(&placement.Record)),
 		clientv3.OpDelete(schema.FormatVersionKey(schema.ExtrasPrefix, reference)+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(schema.FormatVersionKey(schema.PublicPrefix, reference), clientv3.WithPrefix()),
 		putRetirement(Retirement{Reference: reference, Copies: placement.ListCopies(), NotBefore: now.Add(RetirementGrace)}),
-		putRemovedVersion(reference, removalOrder),
+		putRemoval(reference, removal),
 	}
 }
 

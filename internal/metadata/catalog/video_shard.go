@@ -33,8 +33,6 @@ type change struct {
 	markers MarkerBatch
 	// changes are its entries of the change log.
 	changes []videostate.Change
-	// isMirrored means that conditions cover the site's role.
-	isMirrored bool
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
 }
@@ -62,11 +60,11 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 				return nil, err
 			}
 		}
-		hasRole, err := s.listSiteConditions(ctx, next)
+		added, err := s.prepareSiteChange(ctx, next)
 		if err != nil {
 			return nil, err
 		}
-		encoded, expected := &kv.Change{Conditions: slices.Concat(next.conditions, hasRole), Operations: slices.Clip(next.operations)}, getHistory(ctx)
+		encoded, expected := &kv.Change{Conditions: slices.Concat(next.conditions, added.conditions), Operations: slices.Concat(next.operations, added.operations)}, getHistory(ctx)
 		if expected != nil {
 			encoded.Conditions = append(encoded.Conditions, expected.isUnchanged())
 			if attempt := GetAttempt(ctx); attempt != nil { // A hide may have effects before its receipt.

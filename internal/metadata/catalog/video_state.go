@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,8 +27,10 @@ type VideoState struct {
 	schema.Deletions
 	// RemovalOrders has the versions that were deleted, purged or expired within DeletionRetention.
 	RemovalOrders map[video.Version]uint64
-	Takedown      *Takedown
-	DenyList      *video.DenyList // may be nil
+	// Expired has those of them that are known to have reached the end of their retention.
+	Expired  []video.Version
+	Takedown *Takedown
+	DenyList *video.DenyList // may be nil
 
 	deletionRevision int64
 	removalRevisions map[video.Version]int64
@@ -133,10 +134,13 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 		state.RemovalOrders, state.removalRevisions = make(map[video.Version]uint64, len(removed)), make(map[video.Version]int64, len(removed))
 	}
 	for _, entry := range removed {
-		var removedAt time.Time
+		var removal schema.Deletions
 		reference, keyErr := schema.ParseVersionKey(entry.Key)
-		err = errors.Join(err, keyErr, schema.DecodeValue(entry, &removedAt))
-		state.RemovalOrders[reference.Version], state.removalRevisions[reference.Version] = schema.EncodeTime(removedAt), entry.ModRevision
+		err = errors.Join(err, keyErr, schema.DecodeValue(entry, &removal))
+		state.RemovalOrders[reference.Version], state.removalRevisions[reference.Version] = removal.GetLastOrder(), entry.ModRevision
+		if removal.TrashOrder > 0 {
+			state.Expired = append(state.Expired, reference.Version)
+		}
 	}
 	return state, errors.Join(err, takedownErr)
 }

@@ -13,7 +13,7 @@ const (
 	// PatternOrderSuffix follows the key of a version's patterns, and holds their patternOrder.
 	PatternOrderSuffix = "/order"
 	// DeletionPrefix + <id> holds Deletions, and
-	// DeletionPrefix + <id>/<version> the video.Marker.RemovalOrder of that version, as a time.
+	// DeletionPrefix + <id>/<version> the video.Marker.RemovalOrder of that version: as their TrashOrder after an expiry, and otherwise as a time.
 	DeletionPrefix = "deleted/"
 	// PendingPrefix + <id>!<random> holds a MarkerBatch.
 	PendingPrefix = "pending/"
@@ -41,6 +41,10 @@ const (
 	// UsedRequestPrefix + <id>/<request ID> outlasts the Receipt of a request that has changed the catalog
 	// or was retried, and rejects its delayed attempts. It holds the time of the write.
 	UsedRequestPrefix = "e/"
+	// MirroredOrdersPrefix + <id> holds the videostate.TakedownOrders of the other site that have been applied. No backup has it.
+	MirroredOrdersPrefix = "mirrored/"
+	// DivergencePrefix + <id> holds a videostate.Divergence, from a promotion until its failback. No backup has it.
+	DivergencePrefix = "diverged/"
 	// PartialEffectSuffix follows that key once a request to v0.7.0 has had an effect before the commit of its Receipt.
 	PartialEffectSuffix = "/partial"
 )

@@ -179,6 +179,7 @@ func (a Remove) apply(t *transition) error {
 	for _, listed := range a.Records {
 		if stored := t.FindRetained(listed.Version); stored != nil && stored.ExpiresAt.Equal(listed.ExpiresAt) {
 			marker := t.removeVersion(stored)
+			t.Removals[len(t.Removals)-1].IsExpiry = a.RecordsExpiry
 			marker.Notice = t.newNotice(EventVersionPurged, stored, 0)
 			t.Markers = append(t.Markers, marker)
 			t.logChange(a.Operation, stored)
@@ -195,6 +196,6 @@ func (a Remove) apply(t *transition) error {
 func (t *transition) removeVersion(record *video.Record) video.Marker {
 	order := max(record.GetCommitOrder(), schema.EncodeTime(t.Now))
 	t.replaceRetained(record.Version)
-	t.Removals = append(t.Removals, Removal{record.Version, order})
+	t.Removals = append(t.Removals, Removal{Version: record.Version, Order: order})
 	return NewRemovalMarker(record.Reference(), order)
 }

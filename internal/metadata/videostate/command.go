@@ -108,6 +108,8 @@ type Remove struct {
 	// Operation is OperationPurge, OperationErase or OperationExpire.
 	Operation Operation
 	Records   []*video.Record
+	// RecordsExpiry stores that the versions have expired, so that another site does not take that for a purge.
+	RecordsExpiry bool
 }
 
 // Result is the answer of a command.
@@ -130,8 +132,9 @@ type Events struct {
 
 // Removal has the video.Marker.RemovalOrder of a version.
 type Removal struct {
-	Version video.Version
-	Order   uint64
+	Version  video.Version
+	Order    uint64
+	IsExpiry bool
 }
 
 // Change is an entry of the change log. It is a stored format.

@@ -3,209 +3,218 @@ package videostate
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// maxCommitDelay bounds how far the order of a write may precede its entry in the change log.
-const maxCommitDelay = 15 * time.Second
-
-// These addresses mark a delete that a merge has applied, unlike one of a client. After conflictAddress, the
-// restrictions of the deleted video pass to the former primary's next one.
-const mergedAddress, conflictAddress = "former primary", "former primary, in a conflict"
-
-// getOrder returns the order of the last write of the ID, apart from its files.
-func (s *Snapshot) getOrder() uint64 {
-	if s.Current == nil {
-		return s.DeletionOrder
-	}
-	return max(s.DeletionOrder, s.Current.GetCommitOrder())
+// MergeInput has the two states of an ID after a promotion.
+type MergeInput struct {
+	Local, Former *Snapshot
+	// Divergence is that of the local site. Merge sets its Current and its Availability, which the steps toward the result must store.
+	Divergence *Divergence
+	// MayLackDeletes means that the promotion is so old that either site may have forgotten a later delete.
+	MayLackDeletes bool
 }
 
-// merger has the two states of an ID after a promotion.
 type merger struct {
-	local, former *Snapshot
-	// A local order from promotionOrder is that of a client's write. A former one below mirroredOrder has been mirrored.
-	// Each is from the clock of its own site. If the former primary's is ahead, a mirrored order may pass for a client's, which is a conflict.
-	promotionOrder, mirroredOrder uint64
-	merged                        Snapshot
-	conflicts                     []string
+	MergeInput
+	base                      *Base
+	localWrites, formerWrites Writes
+	merged                    Snapshot
+	conflicts                 []string
 }
 
 // Merge returns what a promoted site is to have, given the state of the former primary. Writes of one side alone are kept.
 // If both have written, the local content stays current, the other is retained, and the takedowns of both apply; conflicts then describes that.
-func Merge(local, former *Snapshot, site video.Site) (merged *Snapshot, conflicts []string) {
-	m := &merger{local: local, former: former, promotionOrder: schema.EncodeTime(site.Since), mirroredOrder: getLowestOrder(site.MirroredUntil), merged: *local}
-	if site.IsUnmerged {
-		m.promotionOrder = max(1, getLowestOrder(site.DivergedAt))
+// It reads no time, and gives the same result after any of the steps toward that.
+func Merge(input MergeInput) (merged *Snapshot, conflicts []string) {
+	divergence := input.Divergence
+	m := &merger{MergeInput: input, base: &divergence.Base, localWrites: divergence.Writes, formerWrites: divergence.Base.FindWrites(input.Former), merged: *input.Local}
+	if recorded := input.Former.Divergence; recorded != nil && recorded.Epoch == divergence.Epoch && !divergence.IsMerged {
+		m.formerWrites = recorded.Writes
 	}
+	if divergence.Current == nil {
+		divergence.Current = new(NewBase(input.Local).Current)
+	}
+	if divergence.Availability == nil {
+		divergence.Availability = new(input.Local.GetAvailability())
+	}
+	m.selectCurrent()
+	m.mergeAvailability()
 	m.mergeVersions()
-	m.mergeRestrictions()
-	m.mergePatterns()
 	m.mergeDenyLists()
 	return &m.merged, m.conflicts
-}
-
-// getLowestOrder returns that of a write that may have followed checkpointTime, which is zero without a checkpoint.
-func getLowestOrder(checkpointTime time.Time) uint64 {
-	if checkpointTime.IsZero() {
-		return 0
-	}
-	return schema.EncodeTime(checkpointTime.Add(-maxCommitDelay))
 }
 
 func (m *merger) addConflict(format string, arguments ...any) {
 	m.conflicts = append(m.conflicts, fmt.Sprintf(format, arguments...))
 }
 
-func (m *merger) mergeVersions() {
-	ours, theirs := m.local.Current, m.former.Current
-	isUnknown := theirs != nil && m.local.FindVersion(theirs.Version) == nil && !m.local.HasRemoved(theirs.Version)
+func (m *merger) selectCurrent() {
+	theirs, local, former := m.Former.Current, &m.localWrites, &m.formerWrites
+	hasFormerVersion := theirs != nil && former.HasVersion
+	if former.HasDelete {
+		m.merged.DeletionOrder, m.merged.Deleter, m.merged.Deletion = max(m.Local.DeletionOrder, m.Former.DeletionOrder), m.Former.Deleter, m.Former.Deletion
+	}
 	switch {
-	case !m.hasFormerWritten() && !isUnknown:
-	case theirs != nil && m.local.HasRemoved(theirs.Version):
-		m.addConflict("the former primary has version %s, which was destroyed here", theirs.GetPublicVersion())
-		if ours != nil && m.hasTakenDown(ours) {
-			m.adoptRestricted(*ours, video.Availability{IsWithdrawn: true})
+	case local.IsDeleted:
+		// The record of the delete may have expired, and the mirror needs it.
+		if m.merged.DeletionOrder = max(1, m.merged.DeletionOrder); hasFormerVersion {
+			m.addConflict("the former primary has version %s of a video that was deleted here; its trash keeps it", theirs.GetPublicVersion())
+		} else if theirs != nil && (former.HasAvailability || former.HasFiles || slices.ContainsFunc(m.Former.Versions, m.isNew)) {
+			m.addConflict("the former primary has changed a video that was deleted here; it stays in the trash")
 		}
-	case m.local.getOrder() < m.promotionOrder, ours == nil && theirs != nil && m.local.Deleter.Address == mergedAddress:
-		m.adoptState(theirs)
-	case ours == nil && theirs != nil && m.local.Deleter.Address == conflictAddress:
-		m.adoptRestricted(*theirs, m.local.DeletedAvailability) // An earlier step has applied the delete that preceded it.
-		m.addConflict("the former primary has deleted the video, and its next one is current, with the restrictions of both")
-	case ours == nil && isUnknown:
-		m.merged.CoveredOrder = schema.EncodeTime(theirs.FirstCreatedAt)
-		m.addConflict("the former primary has version %s of a video that was deleted here; its trash keeps it", theirs.GetPublicVersion())
-	case ours == nil && theirs != nil:
-		m.addConflict("the former primary may have changed a video that was deleted here; it stays in the trash")
-	case ours == nil:
-	case theirs != nil && m.hasTakenDown(ours):
-		m.adoptRestricted(*theirs, ours.Availability)
-		m.addConflict("the former primary has deleted or purged the version that was changed here; its own is current, with the restrictions of both")
-	case m.hasTakenDown(ours):
-		m.adoptState(nil)
-		m.addConflict("the former primary has deleted a video that was changed here; it is in the trash")
-	case theirs == nil:
-		m.addConflict("the former primary may have deleted a video that was replaced or undeleted here; it stays")
+	case !local.HasVersion && former.IsDeleted:
+		if m.merged.Current = nil; m.base.Current != (video.Version{}) && (local.HasAvailability || local.HasFiles) {
+			m.addConflict("the former primary has deleted a video that was changed here; it is in the trash")
+		}
+	case !local.HasVersion:
+		if hasFormerVersion || theirs != nil && theirs.Version.IsSibling(*m.Divergence.Current) && !m.Divergence.IsMerged {
+			m.merged.Current = theirs
+		}
+	case m.hasFormerDeleted(*m.Divergence.Current) && theirs == nil:
+		m.merged.Current = nil
+		m.addConflict("the former primary has deleted the version that was restored here; it is in the trash")
+	case m.hasFormerDeleted(*m.Divergence.Current):
+		m.merged.Current = theirs
+		m.addConflict("the former primary has deleted the version that was restored here; its own is current, with the restrictions of both")
+	case former.IsDeleted:
+		m.addConflict("the former primary has deleted a video that was replaced here; the new version stays, and the deleted ones are in the trash")
+	case hasFormerVersion && !theirs.Version.IsSibling(*m.Divergence.Current):
+		m.addConflict("both sites have written; version %s of the former primary is retained, or in a trash if it was taken down here", theirs.GetPublicVersion())
+	}
+}
+
+func (m *merger) isNew(version SnapshotVersion) bool {
+	return m.base.findVersion(version.Version) == nil
+}
+
+// hasFormerDeleted reports whether a delete of the former primary that was not mirrored covers version.
+func (m *merger) hasFormerDeleted(version video.Version) bool {
+	shared, theirs, ours := m.base.findVersion(version), m.Former.FindVersion(version), m.Local.FindVersion(version)
+	if theirs != nil {
+		return m.Former.IsTrashed(theirs) && (m.formerWrites.HasDelete || shared != nil && !shared.IsTrashed)
+	}
+	isOfCurrentVideo := m.Former.Current != nil && ours != nil && ours.FirstCreatedAt.Equal(m.Former.Current.FirstCreatedAt)
+	return shared != nil && m.formerWrites.HasDelete && !isOfCurrentVideo
+}
+
+// mergeAvailability applies to the version that selectCurrent has selected, whichever that is, or else to the trash.
+// A write of a version counts as one of the availability, because a release on the other site has not seen that version.
+func (m *merger) mergeAvailability() {
+	availability, theirs, local, former := *m.Divergence.Availability, m.Former.GetAvailability(), &m.localWrites, &m.formerWrites
+	switch {
+	case !former.HasAvailability && !former.HasVersion || availability.Equal(theirs):
+	case !local.HasAvailability && !local.HasVersion && !local.IsDeleted && m.Former.Current != nil:
+		availability = theirs
 	default:
-		m.mergeLiveVersions(ours, theirs, isUnknown)
+		if availability = availability.Intersect(theirs); m.merged.Current != nil {
+			m.addConflict("the sites have different availabilities; the restrictions of both apply")
+		}
 	}
-}
-
-func (m *merger) adoptState(current *video.Record) {
-	m.merged.Current, m.merged.DeletionOrder, m.merged.Deleter, m.merged.DeletedAvailability = current, m.former.DeletionOrder, m.former.Deleter, m.former.DeletedAvailability
-	m.merged.Deleter.Address = mergedAddress
-}
-
-func (m *merger) adoptRestricted(current video.Record, availability video.Availability) {
-	current.Availability = current.Availability.Intersect(availability)
-	m.adoptState(&current)
-	m.merged.Deleter.Address = conflictAddress
-}
-
-// hasTakenDown reports whether a purge or a delete of the former primary that was not mirrored covers the bytes of ours.
-func (m *merger) hasTakenDown(ours *video.Record) bool {
-	isDeleted := m.former.Current == nil || !m.former.Current.FirstCreatedAt.Equal(ours.FirstCreatedAt)
-	createdOrder := schema.EncodeTime(ours.CreatedAt)
-	isShared := createdOrder < m.promotionOrder || m.former.FindVersion(ours.Version) != nil || m.former.HasRemoved(ours.Version)
-	// An expiry is recorded like a purge, and must not destroy the target of a rollback. mergeRestrictions withdraws that.
-	mayBeRolledBack := !isDeleted && len(m.local.Versions)+len(m.local.Removed) > 1
-	// The order of a local client's delete is from another clock, so it cannot show that this site has had the former one.
-	isUnmirrored := m.former.DeletionOrder > m.local.DeletionOrder || m.local.DeletionOrder >= m.promotionOrder && m.former.DeletionOrder >= m.mirroredOrder
-	return m.former.Current != nil && m.former.HasRemoved(ours.Version) && !mayBeRolledBack ||
-		isDeleted && isShared && isUnmirrored && m.former.DeletionOrder > createdOrder
-}
-
-func (m *merger) mergeLiveVersions(ours, theirs *video.Record, isUnknown bool) {
-	if isUnknown {
-		m.merged.Conflicting = theirs
-		m.addConflict("both sites have written; version %s of the former primary is retained", theirs.GetPublicVersion())
-	} else if !ours.Version.IsSibling(theirs.Version) && video.IsLaterCommit(theirs.GetCommitOrder(), schema.EncodeTime(theirs.CreatedAt)) {
-		m.addConflict("both sites may have written; the former primary had version %s", theirs.GetPublicVersion())
-	}
-}
-
-// mergeRestrictions applies the former primary's to the version that mergeVersions has selected, whichever that is.
-func (m *merger) mergeRestrictions() {
 	if m.merged.Current == nil {
+		m.merged.DeletedAvailability = availability
 		return
+	} else if former.HasDelete {
+		m.merged.DeletedAvailability = m.Former.DeletedAvailability
 	}
-	current, theirs := *m.merged.Current, m.former.Current
-	if theirs != nil && m.hasFormerWritten() && current.FirstCreatedAt.Equal(theirs.FirstCreatedAt) && theirs.Availability.Restricts(current.Availability) {
-		current.Availability = current.Availability.Intersect(theirs.Availability)
-		m.addConflict("both sites may have changed the availability; the restrictions of both apply")
+	current := *m.merged.Current
+	switch {
+	case former.hasPurged(current.Version) || local.hasPurged(current.Version):
+		availability.IsWithdrawn = true
+		m.addConflict("one site has purged version %s, which is current on the other; the video is withdrawn", current.GetPublicVersion())
+	case m.MayLackDeletes && (m.Former.IsUnknown() && current.Version.IsSibling(m.base.Current) || m.Divergence.IsEstimate && m.base.Current == (video.Version{}) && !local.HasVersion):
+		availability.IsWithdrawn = true
+		m.addConflict(conflictOfForgottenDelete)
 	}
-	if m.former.HasPurged(&current) && !current.Availability.IsWithdrawn { // Its bytes stay, because the removal may be an expiry.
-		current.Availability.IsWithdrawn = true
-		m.addConflict("the former primary has purged or expired version %s, which is current here; the video is withdrawn", current.GetPublicVersion())
-	}
-	m.merged.Current = &current
+	current.Availability, m.merged.Current = availability, &current
 }
 
-// hasFormerWritten ignores purges and the rules of files.
-func (m *merger) hasFormerWritten() bool {
-	return m.former.getOrder() > 0 && m.former.getOrder() >= m.mirroredOrder
-}
-
-func (m *merger) mergePatterns() {
-	m.merged.Versions = nil
-	for _, ours := range m.local.Versions {
-		theirs := m.former.FindVersion(ours.Version)
-		if ours.Availability = (video.Availability{}); theirs != nil && m.hasFormerWritten() {
+// mergeVersions decides for each version whether it is stored, whether it is in the trash, and which patterns it has.
+func (m *merger) mergeVersions() {
+	m.merged.Versions, m.merged.Removed, m.merged.Expired = nil, nil, nil
+	for _, ours := range m.Local.Versions {
+		if m.formerWrites.hasPurged(ours.Version) && !m.isCurrent(ours.Version) {
+			m.merged.Removed = append(m.merged.Removed, ours.Version)
+			continue
+		}
+		shared, theirs := m.base.findVersion(ours.Version), m.Former.FindVersion(ours.Version)
+		isUndeleted := theirs != nil && !m.Former.IsTrashed(theirs) && !m.localWrites.HasDelete && (shared == nil || shared.IsTrashed || m.merged.Current != nil && theirs.FirstCreatedAt.Equal(m.merged.Current.FirstCreatedAt))
+		if ours.IsTrashed = ours.IsTrashed && (!isUndeleted || m.localWrites.hasPurged(ours.Version)) || m.hasFormerDeleted(ours.Version); theirs == nil {
+			m.merged.Versions = append(m.merged.Versions, ours)
+			continue
+		}
+		if ours.Availability = (video.Availability{}); m.formerWrites.HasAvailability || m.formerWrites.HasDelete {
 			ours.Availability = theirs.Availability
 		}
 		switch {
-		case m.former.HasRemoved(ours.Version) && (m.merged.Current == nil || m.local.Current == nil || m.local.Current.Version != ours.Version):
-			m.merged.Removed = append(slices.Clip(m.merged.Removed), ours.Version)
-			continue
-		case theirs == nil || slices.Equal(ours.Patterns, theirs.Patterns):
-		case uint64(ours.PatternOrder) < m.promotionOrder:
+		case shared == nil && !m.Divergence.IsEstimate, shared != nil && hashPatterns(ours.Patterns) == shared.PatternHash:
 			ours.Patterns = theirs.Patterns
-		case uint64(theirs.PatternOrder) >= m.mirroredOrder:
-			m.addConflict("both sites may have changed the public files; those of this site stay")
+		case shared != nil && hashPatterns(theirs.Patterns) != shared.PatternHash && !slices.Equal(ours.Patterns, theirs.Patterns):
+			m.addConflict("both sites have changed the public files; those of this site stay")
 		}
 		m.merged.Versions = append(m.merged.Versions, ours)
 	}
-	for _, theirs := range m.former.Versions {
-		if m.local.FindVersion(theirs.Version) == nil && !m.local.HasRemoved(theirs.Version) {
-			m.merged.Versions = append(m.merged.Versions, theirs)
+	for _, theirs := range m.Former.Versions {
+		if m.Local.FindVersion(theirs.Version) == nil {
+			m.addFormerVersion(theirs)
 		}
 	}
 }
 
-// mergeDenyLists takes the former list unless this site has changed its own, or has a version whose files the former primary has not seen.
-func (m *merger) mergeDenyLists() {
-	ours, theirs := &m.merged.DenyList, &m.former.DenyList
-	hasChanged := ours.ChangeOrder >= m.promotionOrder
-	if current := m.merged.Current; !hasChanged && theirs.Sequence > 0 && (current == nil || m.former.FindVersion(current.Version) != nil) {
-		*ours = *theirs
-		return
-	} else if hasChanged && theirs.ChangeOrder < m.mirroredOrder {
-		return
+func (m *merger) isCurrent(version video.Version) bool {
+	return m.merged.Current != nil && m.merged.Current.Version.IsSibling(version)
+}
+
+// addFormerVersion takes one that the local site lacks. The former primary's trash keeps those that are not copied.
+func (m *merger) addFormerVersion(theirs SnapshotVersion) {
+	current := m.Former.Current
+	isDeletedHere := m.localWrites.HasDelete && (m.merged.Current == nil || !theirs.FirstCreatedAt.Equal(m.merged.Current.FirstCreatedAt))
+	theirs.IsTrashed = m.Former.IsTrashed(&theirs) || isDeletedHere || m.localWrites.hasPurged(theirs.Version)
+	if current != nil && current.Version == theirs.Version && m.formerWrites.HasVersion {
+		theirs.IsConflicting, theirs.CreatedAt, theirs.CommitOrder, theirs.FragmentBytes = true, current.CreatedAt, current.GetCommitOrder(), current.FragmentBytes
+	} else if !m.formerWrites.HasAvailability && !m.formerWrites.HasDelete {
+		theirs.Availability = video.Availability{}
 	}
-	if isChanged, isFull := AddHides(ours, theirs); isFull {
-		m.addConflict("the hidden files of both sites exceed the limit of one list; all files are hidden")
-	} else if isChanged && hasChanged {
-		m.addConflict("both sites may have changed the hidden files; the hides of both apply")
+	m.merged.Versions = append(m.merged.Versions, theirs)
+}
+
+// mergeDenyLists lets a publish apply only to the versions that its site has had, as it does without a failover.
+func (m *merger) mergeDenyLists() {
+	list, theirs := &m.merged.DenyList, &m.Former.DenyList
+	isCurrentShared := m.merged.Current == nil || m.Former.FindVersion(m.merged.Current.Version) != nil
+	switch {
+	case !m.formerWrites.HasFiles:
+	case !m.localWrites.HasFiles && isCurrentShared && theirs.Sequence > 0:
+		*list = *theirs
+	default:
+		if _, isFull := list.AddHides(theirs); isFull {
+			m.addConflict("the hidden files of both sites exceed the limit of one list; all files are hidden")
+		} else if m.merged.Current != nil && hashDenyList(&m.Local.DenyList) != hashDenyList(theirs) && (m.localWrites.HasFiles || hashDenyList(list) != hashDenyList(theirs)) {
+			m.addConflict("the sites have different hidden files; the hides of both apply")
+		}
+	}
+	publishedHere, publishedThere := listEndedHides(theirs, list), listEndedHides(&m.Local.DenyList, list)
+	for index := range m.merged.Versions {
+		if version := &m.merged.Versions[index]; m.Former.FindVersion(version.Version) == nil {
+			version.Patterns = video.ExcludePatterns(version.Patterns, publishedThere)
+		} else if m.base.findVersion(version.Version) == nil {
+			version.Patterns = video.ExcludePatterns(version.Patterns, publishedHere)
+		}
 	}
 }
 
-// AddHides makes list hide all files that other does. If that exceeds its limits, it hides every file.
-func AddHides(list, other *video.DenyList) (isChanged, isFull bool) {
-	var patterns []string
-	for _, entry := range other.Entries {
-		if !slices.ContainsFunc(list.Entries, func(stored video.DenyEntry) bool {
-			return stored.Pattern == "*" && len(stored.Exceptions) == 0 ||
-				stored.Pattern == entry.Pattern && !slices.ContainsFunc(stored.Exceptions, func(exception string) bool { return !slices.Contains(entry.Exceptions, exception) })
-		}) {
+// listEndedHides returns the patterns of the entries of list that hide a file which successor may not.
+func listEndedHides(list, successor *video.DenyList) (patterns []string) {
+	exceptions := make(map[string][]string, len(successor.Entries))
+	for _, entry := range successor.Entries {
+		exceptions[entry.Pattern] = entry.Exceptions
+	}
+	for _, entry := range list.Entries {
+		later, found := exceptions[entry.Pattern]
+		if !found || slices.ContainsFunc(later, func(exception string) bool { return !slices.Contains(entry.Exceptions, exception) }) {
 			patterns = append(patterns, entry.Pattern)
 		}
 	}
-	previous := *list
-	if len(patterns) > 0 && list.Hide(patterns, true) != nil {
-		list.Entries, isFull = []video.DenyEntry{{Pattern: "*"}}, true
-	}
-	return !list.HasSameContent(&previous), isFull
+	return video.AddNormalForms(patterns)
 }

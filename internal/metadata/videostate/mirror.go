@@ -9,78 +9,11 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
-// maxDeleteAge keeps the record of a mirrored delete, which expires by its order, for longer than the trash.
-const maxDeleteAge = 20 * 24 * time.Hour
+// MaxDeleteAge keeps the record of a mirrored delete, which expires by its order, for longer than the trash.
+const MaxDeleteAge = 20 * 24 * time.Hour
 
-// Snapshot is what one site tells another about an ID (journal/second-site.md). Its versions have the sender's names.
-type Snapshot struct {
-	ID string `cbor:"1,keyasint"`
-	// Current is nil if the video does not exist. Its homes are meaningless.
-	Current *video.Record `cbor:"2,keyasint,omitempty"`
-	// DeletionOrder is that of the last recorded delete, or 0, and Deleter its origin if that is known.
-	DeletionOrder uint64      `cbor:"3,keyasint,omitempty"`
-	Deleter       video.Actor `cbor:"4,keyasint,omitzero"`
-	// DeletedAvailability is that of the video which that delete has moved to the trash.
-	DeletedAvailability video.Availability `cbor:"8,keyasint,omitzero"`
-	// Versions has the current and the retained ones, and Removed those with a recorded removal.
-	Versions []SnapshotVersion `cbor:"5,keyasint,omitempty"`
-	Removed  []video.Version   `cbor:"6,keyasint,omitempty"`
-	DenyList video.DenyList    `cbor:"7,keyasint,omitzero"`
-	// Conflicting is set by Merge: a version that the receiver is to retain without making it current.
-	Conflicting *video.Record `cbor:"-"`
-	// CoveredOrder is set by Merge: the receiver's delete must have at least this order, so that it covers the other site's video.
-	CoveredOrder uint64 `cbor:"-"`
-}
-
-// SnapshotVersion has the patterns of a version's public files.
-type SnapshotVersion struct {
-	Version      video.Version `cbor:"1,keyasint"`
-	Patterns     []string      `cbor:"2,keyasint,omitempty"`
-	PatternOrder int64         `cbor:"3,keyasint,omitempty"`
-	// FirstCreatedAt identifies its video among those that have had the ID.
-	FirstCreatedAt time.Time `cbor:"4,keyasint,omitzero"`
-	// Availability is that of its video if the version is current, or was so at a delete. Otherwise it is zero.
-	Availability video.Availability `cbor:"5,keyasint,omitzero"`
-}
-
-// FindVersion returns the sibling of version, or nil.
-func (s *Snapshot) FindVersion(version video.Version) *SnapshotVersion {
-	if index := slices.IndexFunc(s.Versions, func(stored SnapshotVersion) bool { return stored.Version.IsSibling(version) }); index >= 0 {
-		return &s.Versions[index]
-	}
-	return nil
-}
-
-// HasRemoved reports whether the sender has destroyed its sibling of version.
-func (s *Snapshot) HasRemoved(version video.Version) bool {
-	return s.FindVersion(version) == nil && slices.ContainsFunc(s.Removed, version.IsSibling)
-}
-
-// HasPurged reports whether the sender has destroyed its sibling of record, but has other versions of that video.
-func (s *Snapshot) HasPurged(record *video.Record) bool {
-	return s.HasRemoved(record.Version) && slices.ContainsFunc(s.Versions, func(other SnapshotVersion) bool { return other.FirstCreatedAt.Equal(record.FirstCreatedAt) })
-}
-
-// IsUnrestricted reports whether the ID has had one version and has no takedown, so that no earlier snapshot permits more.
-func (s *Snapshot) IsUnrestricted() bool {
-	return s.Current != nil && s.Current.Availability.IsZero() && s.DeletionOrder == 0 && len(s.Removed) == 0 && s.DenyList.Sequence == 0 &&
-		len(s.Versions) == 1 && s.Versions[0].PatternOrder <= 1
-}
-
-// HasFileRules reports whether any file is public or hidden.
-func (s *Snapshot) HasFileRules() bool {
-	return len(s.DenyList.Entries) > 0 || slices.ContainsFunc(s.Versions, func(version SnapshotVersion) bool { return len(version.Patterns) > 0 })
-}
-
-// FindMissing returns the record of source whose bytes the state lacks, or nil.
-func (s *State) FindMissing(source *Snapshot) *video.Record {
-	for _, record := range []*video.Record{source.Current, source.Conflicting} {
-		if record != nil && s.FindSibling(record.Version) == nil {
-			return record
-		}
-	}
-	return nil
-}
+// conflictOfForgottenDelete describes the effect of MayLackDeletes.
+const conflictOfForgottenDelete = "one site has no record of the video, and may have forgotten its delete; the video is withdrawn"
 
 // Mirror makes one step toward the state of another site, takedowns first. It changes nothing once only bytes are
 // missing. Its commit orders follow those of Source instead of the time, so they stay below those of any later local write.
@@ -88,41 +21,100 @@ type Mirror struct {
 	Source *Snapshot
 	// Copy, unless nil, is a sibling whose files are durable.
 	Copy *video.Record
+	// Unreadable has the versions whose local files are lost, so that a Copy replaces them.
+	Unreadable []video.Version
 	// RetainFor applies to replaced and to deleted versions: a mirror destroys no video.
 	RetainFor time.Duration
+	// MayLackDeletes means that the last news from the source is older than its records of deletes.
+	MayLackDeletes bool
+}
+
+// FindConflict describes what Apply must decide in state without evidence, or returns "".
+func (a Mirror) FindConflict(state *State) string {
+	if a.MayLackDeletes && a.Source.IsUnknown() && state.Current != nil && !state.Current.Availability.IsWithdrawn {
+		return conflictOfForgottenDelete
+	}
+	return ""
+}
+
+// ListMissing returns the versions whose bytes state lacks, the current one first.
+func (a Mirror) ListMissing(state *State) (missing []SnapshotVersion) {
+	current := a.Source.Current
+	if current == nil {
+		return nil
+	} else if a.lacksBytes(state, current.Version) {
+		missing = append(missing, SnapshotVersion{Version: current.Version, FragmentBytes: current.FragmentBytes})
+	}
+	for _, version := range a.Source.Versions {
+		if !version.Version.IsSibling(current.Version) && !version.CreatedAt.IsZero() && (!version.IsTrashed || version.IsConflicting) && a.lacksBytes(state, version.Version) {
+			missing = append(missing, version)
+		}
+	}
+	return missing
+}
+
+func (a Mirror) lacksBytes(state *State, version video.Version) bool {
+	if a.Copy != nil && a.Copy.Version.IsSibling(version) && state.HasVersion(a.Copy.Version) {
+		return false
+	}
+	return state.FindSibling(version) == nil || slices.ContainsFunc(a.Unreadable, version.IsSibling)
+}
+
+// HasVersion reports whether version itself is current or retained.
+func (s *State) HasVersion(version video.Version) bool {
+	return s.Current != nil && s.Current.Version == version || s.FindRetained(version) != nil
 }
 
 func (a Mirror) apply(t *transition) error {
-	source := a.Source.Current
+	source, deletionOrder := a.Source.Current, max(schema.EncodeTime(t.Now.Add(-MaxDeleteAge)), a.Source.DeletionOrder)
 	switch {
 	case t.Current != nil && a.isDeleted(t.Current):
 		deleted := *t.Current
 		deleted.Availability = deleted.Availability.Intersect(a.Source.DeletedAvailability) // An undelete after a promotion must not publish it.
-		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemoved(deleted.Version) && len(a.Source.Versions) > 0
+		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemovedEarly(deleted.Version) && len(a.Source.Versions) > 0
 		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
-		return Delete{TrashRetention: a.RetainFor, Order: max(schema.EncodeTime(t.Now.Add(-maxDeleteAge)), a.Source.DeletionOrder)}.apply(t)
-	case source == nil && t.Current == nil && a.Source.CoveredOrder > t.GetLastOrder():
-		return Delete{TrashRetention: a.RetainFor, Order: a.Source.CoveredOrder, MayLackVersions: true}.apply(t)
+		return Delete{TrashRetention: a.RetainFor, Order: deletionOrder}.apply(t)
+	case a.FindConflict(&t.State) != "":
+		a.restrictCurrent(t, video.Availability{IsWithdrawn: true})
+		return nil
+	case source == nil && t.Current != nil:
+		return nil
+	case source == nil && a.Source.DeletionOrder > t.GetLastOrder():
+		t.Actor = cmp.Or(a.Source.Deleter, t.Actor)
+		return Delete{TrashRetention: a.RetainFor, Order: deletionOrder, MayLackVersions: true}.apply(t)
 	case source == nil:
-		a.restrictTrash(t)
-	case a.isCopyOf(t, source):
+		if a.restrictTrash(t); len(t.Changes) == 0 {
+			Restrict{Restrictions: a.Source.GetTrashRestrictions()}.restrictTrash(t)
+		}
+		return nil
+	case a.isCopyOf(t, source.Version):
 		a.setCurrent(t, OperationUpload, *a.Copy, source)
+		a.expireUnreadable(t)
 	case t.FindSibling(source.Version) != nil:
 		a.restoreSibling(t, t.FindSibling(source.Version), source)
-	case t.Current != nil: // The outdated version gets no permission that was meant for its successor.
-		restricted := *t.Current
-		restricted.Availability = restricted.Availability.Intersect(source.Availability)
-		if restricted.Availability.IsWithdrawn = restricted.Availability.IsWithdrawn || a.Source.HasRemoved(restricted.Version); restricted.Lifecycle != t.Current.Lifecycle {
-			restricted.OrderAfter(t.Current, time.Unix(0, 0))
-			t.setCurrent(OperationAvailability, &restricted, 0)
+	case t.Current == nil:
+		return nil
+	default: // The outdated version gets no permission that was meant for its successor.
+		a.restrictCurrent(t, source.Availability.Intersect(video.Availability{IsWithdrawn: a.Source.HasRemovedEarly(t.Current.Version)}))
+	}
+	if a.alignRetained(t); len(t.Changes) > 0 || !t.Current.Version.IsSibling(source.Version) {
+		return nil
+	}
+	for _, missing := range a.ListMissing(&t.State) {
+		if a.isCopyOf(t, missing.Version) {
+			a.retainCopy(t, &missing)
+			break
 		}
 	}
-	if conflicting := a.Source.Conflicting; len(t.Changes) == 0 && conflicting != nil && t.Current != nil && a.isCopyOf(t, conflicting) {
-		adopted := *a.Copy
-		adopted.CreatedAt, adopted.FirstCreatedAt, adopted.SourceName = conflicting.CreatedAt, t.Current.FirstCreatedAt, conflicting.SourceName
-		return Adopt{Record: adopted, RetainFor: a.RetainFor}.apply(t)
-	}
 	return nil
+}
+
+func (Mirror) restrictCurrent(t *transition, availability video.Availability) {
+	restricted := *t.Current
+	if restricted.Availability = restricted.Availability.Intersect(availability); restricted.Lifecycle != t.Current.Lifecycle {
+		restricted.OrderAfter(t.Current, time.Unix(0, 0))
+		t.setCurrent(OperationAvailability, &restricted, 0)
+	}
 }
 
 // restrictTrash keeps an undelete from ending a restriction that the source has made since the local delete.
@@ -143,16 +135,18 @@ func (a Mirror) restrictTrash(t *transition) {
 	}
 }
 
-// isDeleted reports whether the source has recorded the delete of current's video, or has another video with the ID.
+// isDeleted reports whether the source has recorded a delete and has no video, has another video with the ID, or has current in its trash.
 func (a Mirror) isDeleted(current *video.Record) bool {
 	if a.Source.Current == nil {
-		return a.Source.DeletionOrder > 0 && schema.EncodeTime(current.FirstCreatedAt) <= a.Source.DeletionOrder
+		return a.Source.DeletionOrder > 0
+	} else if listed := a.Source.FindVersion(current.Version); listed != nil && a.Source.IsTrashed(listed) {
+		return true
 	}
 	return !a.Source.Current.FirstCreatedAt.Equal(current.FirstCreatedAt) && !a.Source.Current.Version.IsSibling(current.Version)
 }
 
-func (a Mirror) isCopyOf(t *transition, source *video.Record) bool {
-	return a.Copy != nil && a.Copy.Version.IsSibling(source.Version) && t.FindSibling(source.Version) == nil
+func (a Mirror) isCopyOf(t *transition, version video.Version) bool {
+	return a.Copy != nil && a.Copy.Version.IsSibling(version) && a.lacksBytes(&t.State, version)
 }
 
 func (a Mirror) restoreSibling(t *transition, sibling, source *video.Record) {
@@ -175,13 +169,6 @@ func (a Mirror) setCurrent(t *transition, operation Operation, successor video.R
 	successor.CreatedAt, successor.FirstCreatedAt, successor.SourceName, successor.Lifecycle = source.CreatedAt, source.FirstCreatedAt, source.SourceName, source.Lifecycle
 	successor.ExpiresAt, successor.Generation = time.Time{}, max(successor.Generation, source.GetCommitOrder())
 	successor.OrderAfter(&predecessor, time.Unix(0, 0))
-	for _, deleted := range t.Retained { // The source has undeleted this video, and replaced the version that was current.
-		if !deleted.Deletion.IsZero() && deleted.FirstCreatedAt.Equal(source.FirstCreatedAt) && deleted.Version != successor.Version && a.Source.FindVersion(deleted.Version) != nil {
-			replaced := *deleted
-			replaced.Deletion, replaced.Generation = video.Deletion{}, deleted.Generation+1
-			t.replaceRetained(replaced.Version, &replaced)
-		}
-	}
 	t.setCurrent(operation, &successor, a.RetainFor)
 }
 
