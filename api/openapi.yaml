@@ -458,7 +458,7 @@ paths:
       - {$ref: "#/components/parameters/IfNoneMatch"}
     put:
       operationId: putTrack
-      summary: Add or replace a video, audio or subtitle file, creating the video if necessary
+      summary: Add or replace a video, audio or subtitle file, creating the video unless its ID was deleted
       parameters:
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/IdempotencyAge"}
@@ -553,6 +553,7 @@ paths:
       operationId: loadViewCounts
       summary: Load view counts from another system
       description: The counts replace those of the listed videos, which need not exist yet. They decide what gets read replicas.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content:
@@ -627,6 +628,41 @@ paths:
         "200":
           description: The settings at one moment.
           content: {application/json: {schema: {$ref: "#/components/schemas/VideoSettings"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/restrictions:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getRestrictions
+      summary: Get the takedowns of an ID, which need not have a video
+      responses:
+        "200":
+          description: The takedowns at one moment.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - {$ref: "#/components/schemas/Restrictions"}
+                  - {type: object, properties: {versions: {type: array, items: {type: string}, description: The current and the replaced versions.}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addRestrictions
+      summary: Add the takedowns of another cluster, as a restore does
+      description: It ends none, checks no pattern against the files, and records a delete only if the ID has no video. If the hides of both exceed the limits, all files are hidden.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Restrictions"}}}
+      responses:
+        "200":
+          description: The ID has the takedowns, unless the request is repeated.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changed: {type: boolean}
+                  repeated: {type: boolean, description: "The same takedowns were the last that were added to this version, so a later publish stands."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/videos/{id}/availability:
@@ -1155,6 +1191,8 @@ components:
         deleted_by: {type: string, description: The name of the API token.}
         address: {type: string}
         expires_at: {type: string, format: date-time, description: When it is erased.}
+        deleted_again_at: {type: string, format: date-time, description: The last delete that found it in the trash. A filter must select each of its deletes.}
+        also_deleted_by: {type: string, description: The first other token of such a delete.}
     BucketSettings:
       type: object
       properties:
@@ -1391,8 +1429,24 @@ components:
         public_patterns: {type: array, items: {type: string}}
         hidden_patterns: {type: array, items: {type: string}}
         hidden_files: {type: array, items: {type: string}, description: The paths in this version that hidden_patterns select.}
+        hides: {$ref: "#/components/schemas/Hides"}
         period: {$ref: "#/components/schemas/Period"}
         withdrawn: {type: boolean}
+    Restrictions:
+      type: object
+      properties:
+        deleted: {type: boolean}
+        withdrawn: {type: boolean}
+        period: {$ref: "#/components/schemas/Period"}
+        hides: {$ref: "#/components/schemas/Hides"}
+    Hides:
+      type: array
+      items:
+        type: object
+        required: [pattern]
+        properties:
+          pattern: {type: string}
+          exceptions: {type: array, items: {type: string}, description: The patterns of the files that were published since.}
     Period:
       type: object
       properties:

@@ -16,6 +16,8 @@ type VideoSettings struct {
 	// HiddenPatterns is PublicFiles.HiddenPatterns, and HiddenFiles are the paths in this version that it selects.
 	HiddenPatterns []string `json:"hidden_patterns,omitempty"`
 	HiddenFiles    []string `json:"hidden_files,omitempty"`
-	Period         Period   `json:"period,omitzero"`
-	IsWithdrawn    bool     `json:"withdrawn,omitempty"`
+	// Hides has HiddenPatterns with their exceptions.
+	Hides       []HideEntry `json:"hides,omitempty"`
+	Period      Period      `json:"period,omitzero"`
+	IsWithdrawn bool        `json:"withdrawn,omitempty"`
 }

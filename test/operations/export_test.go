@@ -31,6 +31,8 @@ type exportFixture struct {
 	endpoint       string
 	// refusedName, if set, is the end of the keys that cannot be written.
 	refusedName atomic.Value
+	// beforeRequest, if set, precedes each request to the bucket.
+	beforeRequest atomic.Pointer[func(*http.Request)]
 }
 
 func startExportFixture(t *testing.T) *exportFixture {
@@ -39,6 +41,9 @@ func startExportFixture(t *testing.T) *exportFixture {
 	require.NoError(t, f.backend.CreateBucket("archive"))
 	handler := gofakes3.New(f.backend).Server()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if call := f.beforeRequest.Load(); call != nil {
+			(*call)(request)
+		}
 		if name, _ := f.refusedName.Load().(string); name != "" && request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, name) {
 			writer.WriteHeader(http.StatusBadRequest)
 			return
@@ -160,7 +165,7 @@ func TestExportAndRestore(t *testing.T) {
 // testInterruptedRestore fails the restore between the upload of the withdrawn package and its withdrawal.
 func (f *exportFixture) testInterruptedRestore() {
 	flags := f.target.startInterceptingProxy(f.t, func(request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, "/withdraw") {
+		if strings.HasSuffix(request.URL.Path, "/package/restrictions") {
 			request.URL.RawQuery = "unknown"
 		}
 	})
@@ -193,7 +198,8 @@ func TestTakedownsReachTheRecordsOfDeletedAndUncopiedVideos(t *testing.T) {
 	f.refusedName.Store("/video.mp4")
 	f.run(f.source, 1, "1 deleted, 1 failed", "mirror", "--to=s3://archive/site")
 	f.refusedName.Store("")
-	f.run(f.target, 0, "2 copied", "import", "s3://archive/site", "--reimport")
+	f.run(f.source, 1, "replaced: store s3://", "mirror", "verify", "--to=s3://archive/site")
+	f.run(f.target, 1, "it is missing or outdated in the export", "import", "s3://archive/site", "--reimport")
 	require.Equal(t, "deleted: withdrawn\nreplaced: withdrawn\n", f.target.requireSuccess(t, "availability", "deleted")+f.target.requireSuccess(t, "availability", "replaced"))
 }
 
@@ -212,4 +218,7 @@ func TestExportKeepsOtherObjectsAndReportsMissingShards(t *testing.T) {
 	f.mirror("0 failed", "--shard-count=2", "--shard-index=1")
 	f.run(f.source, 0, "1-of-2", "mirror", "status", "--to=s3://archive/site", "--max-lag=1h")
 	f.run(f.target, 0, "0 failed", "import", "s3://archive/site")
+
+	f.mirror("0 failed", "--shard-count=3")
+	f.run(f.source, 1, "may lack videos", "mirror", "verify", "--to=s3://archive/site")
 }

@@ -57,7 +57,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.PremiereList{}, api.Problem{},
 		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{}, api.OriginList{}, api.ChangeList{}, api.TrashList{}, api.BucketList{}, api.StagedPrefixList{}, api.CommitRequest{}, api.Site{}, api.SnapshotResultList{}, api.DeletedIDList{},
-		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}, api.CatalogMembers{}, api.CatalogMembersChange{}} {
+		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}, api.Restrictions{}, api.VideoSettings{}, api.CatalogMembers{}, api.CatalogMembersChange{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
 	}
@@ -117,9 +117,11 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 		call(operationID, http.StatusOK, "", "")
 	}
 	call("setPeriod", http.StatusOK, "", `{"from": "2200-01-01T00:00:00Z"}`)
-	for _, operationID := range []string{"getAvailability", "getSettings", "getVideo", "withdrawVideo", "publishVideo"} {
+	for _, operationID := range []string{"getAvailability", "getSettings", "getRestrictions", "getVideo", "withdrawVideo", "publishVideo"} {
 		call(operationID, http.StatusOK, "", "")
 	}
+	call("addRestrictions", http.StatusOK, "", `{"hides": [{"pattern": "stills", "exceptions": ["stills/1.jpg"]}]}`)
+	call("addRestrictions", http.StatusBadRequest, "", `{"hides": [{"pattern": "../stills"}]}`)
 	call("getLink", http.StatusOK, "?lifetime_seconds=60", "")
 	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")
 	call("announcePremiere", http.StatusOK, "", `{"starts_at": "`+time.Now().Add(24*time.Hour).Format(time.RFC3339)+`", "ramp_seconds": 600, "expected_viewers": 5}`)
@@ -128,6 +130,8 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	}
 	call("loadViewCounts", http.StatusNoContent, "", `{"period_seconds": 86400, "views": [{"id": "a", "views": 3}], "bitrate_shares": [{"bitrate": 5e6, "share": 1}]}`)
 	call("loadViewCounts", http.StatusBadRequest, "", `{"period_seconds": 86400, "views": [{"id": "a/b", "views": 3}]}`)
+	call("loadViewCounts", http.StatusNoContent, "", `{"period_seconds": 1}`, "Idempotency-Key", "view-counts")
+	call("loadViewCounts", http.StatusUnprocessableEntity, "", `{"period_seconds": 2}`, "Idempotency-Key", "view-counts")
 	call("cancelPremiere", http.StatusNoContent, "", "")
 	call("getPremiere", http.StatusNotFound, "", "")
 	parameters["token"] = strings.TrimSuffix(path.Base(record.PlaybackPath), ".m3u8")

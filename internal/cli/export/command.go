@@ -125,7 +125,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var failures error
+	failures := target.listFailures(ctx, shards)
 	byShard := map[string]*progress{}
 	var rows [][]any
 	for index, stored := range shards {
@@ -137,9 +137,6 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		byShard[name], rows = stored, append(rows, []any{name, stored.describe()})
 		if c.MaxLag > 0 && time.Since(stored.CaughtUpAt) > c.MaxLag {
 			failures = errors.Join(failures, fmt.Errorf("shard %s has not caught up within %s", name, c.MaxLag))
-		}
-		for id, reason := range stored.Failures {
-			failures = errors.Join(failures, fmt.Errorf("%s: %s", id, reason))
 		}
 	}
 	if len(shards) == 0 {

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -33,11 +33,13 @@ const (
 // exporter is one run of `vodstore mirror`.
 type exporter struct {
 	*runCommand
-	client   *client.Client
-	archive  archive
-	report   *report
-	progress *progress
+	client    *client.Client
+	archive   archive
+	report    *report
+	progress  *progress
+	clusterID string
 
+	uploadWarning                 sync.Once
 	savedAt, retriedAt, expiredAt time.Time
 }
 
@@ -49,54 +51,19 @@ func (e *exporter) getProgressName() string {
 	return fmt.Sprintf(progressNameFormat, e.ShardIndex, e.ShardCount)
 }
 
-// open refuses the export of another cluster, whose videos of the same IDs it would replace.
-func (e *exporter) open(ctx context.Context) error {
-	clusterID, err := e.client.GetClusterID(ctx)
-	if err != nil {
+// open disregards the checkpoint of a former owner.
+func (e *exporter) open(ctx context.Context) (err error) {
+	if err := e.claimExport(ctx); err != nil {
 		return err
-	}
-	stored, err := e.archive.readMarker(ctx)
-	if err != nil {
-		return err
-	} else if stored != nil && stored.ClusterID != clusterID && !e.TakeOver {
-		return fmt.Errorf("%s is the export of cluster %q, not of %q: choose another directory, or pass --take-over if this cluster replaces that one", e.archive.FormatURL(""), stored.ClusterID, clusterID)
-	} else if stored == nil || stored.ClusterID != clusterID {
-		if err := e.claimDirectory(ctx, clusterID); err != nil {
-			return err
-		}
 	}
 	if e.progress, err = readJSON[progress](ctx, e.archive, e.getProgressName()); err != nil && !errors.Is(err, errInvalidObject) {
 		return err
-	} else if e.progress == nil {
-		e.progress = &progress{}
-	} else if !e.Compare {
+	} else if e.progress == nil || cmp.Or(e.progress.ClusterID, e.clusterID) != e.clusterID {
+		e.progress = &progress{ClusterID: e.clusterID}
+	} else if e.progress.ClusterID = e.clusterID; !e.Compare {
 		return nil
 	}
 	return e.startComparison(ctx)
-}
-
-// claimDirectory refuses a directory with other objects: the export could overwrite them, and its marker hides them from an import.
-func (e *exporter) claimDirectory(ctx context.Context, clusterID string) error {
-	for file, err := range e.archive.ListFiles(ctx, "", true) {
-		if err != nil {
-			return err
-		} else if file.Name == "" || strings.HasSuffix(file.Name, "/") && file.Size == 0 {
-			continue
-		} else if e.TakeOver {
-			break
-		} else if stored, err := e.archive.readMarker(ctx); err != nil || stored != nil && stored.ClusterID == clusterID { // Another shard has just started.
-			return err
-		}
-		return fmt.Errorf("%s is no export, but has objects such as %q: choose an empty directory, or pass --take-over", e.archive.FormatURL(""), file.Name)
-	}
-	files, err := e.archive.listProgressFiles(ctx)
-	for _, file := range files {
-		err = cmp.Or(err, e.archive.RemoveObject(ctx, file.Name))
-	}
-	if err != nil {
-		return err
-	}
-	return e.archive.writeJSON(ctx, discovery.ExportMarkerName, marker{formatVersion, clusterID})
 }
 
 // startComparison takes the cursor first, so each change is in the listing or in the log.
@@ -115,7 +82,7 @@ func (e *exporter) run(ctx context.Context) error {
 		switch {
 		case !e.Follow && (err != nil || isCaughtUp):
 			return err
-		case client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden):
+		case errors.Is(err, errTakenOver) || client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden):
 			return err
 		case err != nil && ctx.Err() == nil:
 			fmt.Fprintln(os.Stderr, command.EscapeControls("retrying: "+err.Error()))
@@ -138,9 +105,12 @@ func (e *exporter) runStep(ctx context.Context) (isCaughtUp bool, _ error) {
 	}
 	ids := listChangedIDs(page.Changes)
 	if time.Since(e.retriedAt) >= retryInterval {
+		if err := e.repairConflicts(ctx); err != nil {
+			return false, err
+		}
 		ids, e.retriedAt = slices.AppendSeq(ids, maps.Keys(e.progress.Failures)), startedAt
 	}
-	if err := e.exportVideos(ctx, ids); err != nil {
+	if err := e.processIDs(ctx, ids, e.exportVideo); err != nil {
 		return false, err
 	}
 	hasProgressed := len(ids) > 0 || e.progress.IsComparing
@@ -150,7 +120,9 @@ func (e *exporter) runStep(ctx context.Context) (isCaughtUp bool, _ error) {
 		e.progress.CaughtUpAt = startedAt.UTC()
 	}
 	if err == nil && (hasProgressed || time.Since(e.savedAt) >= idleCheckpointInterval || !e.Follow) {
-		err, e.savedAt = e.archive.writeJSON(ctx, e.getProgressName(), e.progress), time.Now()
+		if err = e.checkOwnership(ctx); err == nil {
+			err, e.savedAt = e.archive.writeJSON(ctx, e.getProgressName(), e.progress), time.Now()
+		}
 	}
 	if err == nil && isCaughtUp && time.Since(e.expiredAt) >= expiryInterval {
 		err, e.expiredAt = e.removeExpiredFiles(ctx), time.Now()
@@ -184,7 +156,7 @@ func (e *exporter) compareNextVideos(ctx context.Context) error {
 		e.progress.IsComparing = err != nil
 		return err
 	}
-	err := e.exportVideos(ctx, ids)
+	err := e.processIDs(ctx, ids, e.exportVideo)
 	if err == nil {
 		e.progress.ComparedID = ids[len(ids)-1]
 	}
@@ -205,8 +177,8 @@ func (e *exporter) findDeletedVideos(ctx context.Context) error {
 	}, e.recordResult)
 }
 
-// exportVideos exports each ID of the shard once. It returns the errors that concern more than one video.
-func (e *exporter) exportVideos(ctx context.Context, ids []string) error {
+// processIDs calls process once for each ID of the shard. It returns the errors that concern more than one video.
+func (e *exporter) processIDs(ctx context.Context, ids []string, process func(context.Context, string) (outcome, error)) error {
 	isListed := map[string]bool{}
 	return e.report.processVideos(ctx, func(yield func(string, error) bool) {
 		for _, id := range ids {
@@ -215,13 +187,15 @@ func (e *exporter) exportVideos(ctx context.Context, ids []string) error {
 			}
 			isListed[id] = true
 		}
-	}, e.Parallel, e.exportVideo, e.recordResult)
+	}, e.Parallel, process, e.recordResult)
 }
 
 func (e *exporter) recordResult(id string, failure error) error {
 	if failure == nil {
 		delete(e.progress.Failures, id)
 		return nil
+	} else if errors.Is(failure, errTakenOver) {
+		return failure
 	} else if _, isKnown := e.progress.Failures[id]; !isKnown && len(e.progress.Failures) >= maxFailureCount {
 		return fmt.Errorf("%d videos have failed, the last with: %w", maxFailureCount, failure)
 	} else if e.progress.Failures == nil {

@@ -27,6 +27,8 @@ const (
 	// expiryDirectory has an empty <id>/<content> for files that may have no record. They are removed once it is old enough.
 	expiryDirectory = "expiry/"
 	stateDirectory  = "state/" // <shard index>-of-<shard count>.json: a progress
+	// conflictsDirectory has an empty <id> for a video that a former owner may have changed after a take-over.
+	conflictsDirectory = stateDirectory + "conflicts/"
 	// remainderName holds the bytes of an archive that are in none of its files, such as the headers.
 	remainderName  = ".vodstore-remainder.gz"
 	contentKeySize = 32
@@ -38,7 +40,7 @@ type marker struct {
 	ClusterID string `json:"cluster_id"`
 }
 
-// record describes the exported version of one video.
+// record describes the exported version of one video. With a Size of 0, it has only the hides of a deleted one.
 type record struct {
 	api.VideoSettings
 	// Directory has the files, and is relative to the export.

@@ -1,8 +1,11 @@
 package export
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +22,8 @@ const (
 
 // progress is the checkpoint of one shard. It follows the work that it covers, which can be repeated.
 type progress struct {
+	// ClusterID is empty in a checkpoint of v0.8.0.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Cursor is the position in the change log.
 	Cursor string `json:"cursor"`
 	// IsComparing means that the videos after ComparedID, and then all records, have yet to be compared.
@@ -71,29 +76,43 @@ func (a archive) readShards(ctx context.Context, files []progressFile, shardCoun
 	return shards, err
 }
 
-// readLatestShards is readShards for the shard count of the newest checkpoint.
+// readLatestShards is readShards for the shard count of the newest checkpoint. Of equally new ones, that with more shards counts.
 func (a archive) readLatestShards(ctx context.Context) ([]*progress, error) {
 	files, err := a.listProgressFiles(ctx)
 	if len(files) == 0 {
 		return nil, err
 	}
-	return a.readShards(ctx, files, slices.MaxFunc(files, func(x, y progressFile) int { return x.ModifiedAt.Compare(y.ModifiedAt) }).shardCount)
+	latest := slices.MaxFunc(files, func(x, y progressFile) int {
+		return cmp.Or(x.ModifiedAt.Compare(y.ModifiedAt), x.shardCount-y.shardCount)
+	})
+	return a.readShards(ctx, files, latest.shardCount)
 }
 
-// checkComplete fails unless all shards of some shard count have caught up once.
+// checkComplete fails unless all shards of the latest shard count have caught up once, and no video is known to be outdated.
 func (a archive) checkComplete(ctx context.Context) error {
-	files, err := a.listProgressFiles(ctx)
+	shards, err := a.readLatestShards(ctx)
 	if err != nil {
 		return err
+	} else if len(shards) == 0 || slices.ContainsFunc(shards, func(shard *progress) bool { return shard == nil || shard.CaughtUpAt.IsZero() }) {
+		err = fmt.Errorf("the export %s may lack videos, because a shard has never caught up: vodstore mirror status names it", a.FormatURL(""))
 	}
-	for _, file := range files {
-		if file.shardIndex != 0 {
+	return errors.Join(err, a.listFailures(ctx, shards))
+}
+
+// listFailures returns an error for each video that the export is known to lack, or to have in an outdated state.
+func (a archive) listFailures(ctx context.Context, shards []*progress) error {
+	conflicts, err := a.listConflicts(ctx)
+	failures := []error{err}
+	for _, id := range conflicts {
+		failures = append(failures, fmt.Errorf("%s: a former owner of the export may have overwritten it; vodstore mirror copies it again", id))
+	}
+	for _, shard := range shards {
+		if shard == nil {
 			continue
 		}
-		shards, err := a.readShards(ctx, files, file.shardCount)
-		if err != nil || !slices.ContainsFunc(shards, func(shard *progress) bool { return shard == nil || shard.CaughtUpAt.IsZero() }) {
-			return err
+		for _, id := range slices.Sorted(maps.Keys(shard.Failures)) {
+			failures = append(failures, fmt.Errorf("%s: %s; it is missing or outdated in the export", id, shard.Failures[id]))
 		}
 	}
-	return fmt.Errorf("the export %s may lack videos, because a shard has never caught up: vodstore mirror status names it", a.FormatURL(""))
+	return errors.Join(failures...)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -18,10 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-const (
-	resumableBytes  = 64 << 20
-	hidesPerRequest = 200
-)
+const resumableBytes = 64 << 20
 
 // restoringPeriod keeps a video from playing until its takedowns are in place, and tells a later run that they may not be.
 // It has both bounds, because an upload would keep the end of a video that it replaces.
@@ -70,36 +66,91 @@ func (r *Restore) Run(ctx context.Context) error {
 	return errors.Join(results.finish(results.counts[outcomeFailed]), source.checkComplete(ctx))
 }
 
-// restoreVideo changes no setting of a video that has the content already, unless its restore was interrupted.
+// restoreVideo keeps the restrictions of both the export and the cluster, because their order is unknown.
 func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, error) {
 	stored, err := r.Client.GetVideo(ctx, exported.ID)
-	exported.IsWithdrawn = exported.IsWithdrawn || !exported.DeletedAt.IsZero() // The record may lack the takedowns that preceded the delete.
-	precondition := client.Precondition{IfAbsent: true, IfNotDeleted: !r.IncludesDeleted}
-	switch {
-	case err != nil && !client.HasStatus(err, http.StatusNotFound):
+	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
 		return outcomeFailed, err
-	case stored != nil && stored.SHA256 == exported.SHA256 && (stored.Availability == nil || !stored.Availability.From.Equal(restoringPeriod.From)):
-		return outcomeUnchanged, nil
-	case (!exported.DeletedAt.IsZero() || command.WasDeleted(err)) && !r.IncludesDeleted:
-		return outcomeOmitted, omission("it was deleted; pass --reimport to store it again")
-	case stored != nil && stored.SHA256 != exported.SHA256 && !r.Replaces:
+	}
+	isDeleted, hasContent := !exported.DeletedAt.IsZero() || command.WasDeleted(err), stored != nil && stored.SHA256 == exported.SHA256
+	isOmitted := isDeleted && (!r.IncludesDeleted || exported.Size == 0)
+	exported.restrictAvailability(video.Availability{IsWithdrawn: isDeleted && (hasContent || !isOmitted)})
+	switch {
+	case isOmitted:
+		return r.omitDeletedVideo(ctx, exported, stored)
+	case hasContent && !isRestoring(stored):
+		return r.updateVideo(ctx, exported, stored)
+	case stored != nil && !hasContent && !r.Replaces:
 		return outcomeFailed, fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it", exported.ID)
 	case r.IsDryRun:
 		return outcomeNew, nil
-	case stored != nil && stored.SHA256 == exported.SHA256:
-		return outcomeUpdated, r.applySettings(ctx, &exported.VideoSettings, stored.Version)
-	case stored != nil:
-		precondition = client.Precondition{IfVersion: stored.Version}
+	case hasContent:
+		return outcomeUpdated, r.applySettings(ctx, exported, stored, nil)
 	}
-	options := client.UploadOptions{Precondition: precondition, SegmentBytes: exported.SegmentBytes, SourceName: exported.SourceName, Period: exported.Period}
-	hasMoreSettings := exported.IsWithdrawn || len(exported.PublicPatterns)+len(exported.HiddenPatterns) > 0
+	options := client.UploadOptions{Precondition: client.Precondition{IfAbsent: true, IfNotDeleted: !r.IncludesDeleted}, SegmentBytes: exported.SegmentBytes, SourceName: exported.SourceName}
+	if stored != nil {
+		options.Precondition = client.Precondition{IfVersion: stored.Version}
+	}
+	hasMoreSettings := exported.isRestricted() || len(exported.PublicPatterns) > 0
 	if hasMoreSettings {
 		options.Period = restoringPeriod
 	}
-	if stored, err = r.uploadSource(ctx, exported, options); err != nil || !hasMoreSettings {
+	uploaded, err := r.uploadSource(ctx, exported, options)
+	if err != nil || !hasMoreSettings {
 		return outcomeCopied, err
 	}
-	return outcomeCopied, r.applySettings(ctx, &exported.VideoSettings, stored.Version)
+	return outcomeCopied, r.applySettings(ctx, exported, uploaded, stored)
+}
+
+// omitDeletedVideo deletes what an earlier restore has stored, unless that had the delete too. Other content gets only the hides.
+func (r *Restore) omitDeletedVideo(ctx context.Context, exported *record, stored *api.Video) (outcome, error) {
+	hasContent := stored != nil && stored.SHA256 == exported.SHA256
+	if stored != nil && !hasContent {
+		exported.IsWithdrawn, exported.Period = false, api.Period{}
+	}
+	result, err := r.addRestrictions(ctx, exported, stored)
+	switch {
+	case err != nil:
+		return outcomeFailed, err
+	case exported.Size == 0:
+		return outcomeOmitted, omission("it was deleted, and the export has only its hides")
+	case !hasContent:
+		return outcomeOmitted, omission("it was deleted; pass --reimport to store it again")
+	case result.IsRepeated:
+		return outcomeUnchanged, nil
+	case r.IsDryRun:
+		return outcomeDeleted, nil
+	}
+	err = r.Client.DeleteVideoIf(ctx, exported.ID, client.Precondition{IfVersion: stored.Version})
+	if client.HasStatus(err, http.StatusForbidden) {
+		err = errors.New("the export records its delete, but the token lacks the scope delete, so it is only withdrawn")
+	}
+	return outcomeDeleted, err
+}
+
+// updateVideo takes a video that has the content already.
+func (r *Restore) updateVideo(ctx context.Context, exported *record, stored *api.Video) (outcome, error) {
+	result, err := r.addRestrictions(ctx, exported, stored)
+	if err != nil || result.IsChanged {
+		return outcomeUpdated, err
+	} else if getStoredAvailability(stored).Restricts(exported.getAvailability()) {
+		return outcomeOmitted, omission("the cluster has it with a withdrawal or a period that the export lacks, which is kept")
+	}
+	return outcomeUnchanged, nil
+}
+
+// addRestrictions takes the video of the cluster, or nil.
+func (r *Restore) addRestrictions(ctx context.Context, exported *record, stored *api.Video) (result api.AddedRestrictions, err error) {
+	if r.IsDryRun || !exported.isRestricted() {
+		return result, nil
+	}
+	files := &api.PublicFiles{}
+	if exported.lacksExceptions() && stored != nil && stored.SHA256 == exported.SHA256 {
+		if files, err = r.Client.GetPublicFiles(ctx, exported.ID); err != nil {
+			return result, err
+		}
+	}
+	return r.Client.AddRestrictions(ctx, exported.ID, exported.getRestrictions(files.Unreferenced))
 }
 
 func (r *Restore) uploadSource(ctx context.Context, exported *record, options client.UploadOptions) (stored *api.Video, err error) {
@@ -117,60 +168,18 @@ func (r *Restore) uploadSource(ctx context.Context, exported *record, options cl
 	return stored, err
 }
 
-// applySettings ends restoringPeriod with its last request.
-func (r *Restore) applySettings(ctx context.Context, settings *api.VideoSettings, version string) error {
-	if err := r.restoreHides(ctx, settings); err != nil {
+// applySettings ends restoringPeriod with its last request. It keeps the period of replaced, which may be nil.
+func (r *Restore) applySettings(ctx context.Context, exported *record, stored, replaced *api.Video) error {
+	exported.restrictAvailability(getStoredAvailability(replaced))
+	if _, err := r.addRestrictions(ctx, exported, stored); err != nil {
 		return err
 	}
-	if len(settings.PublicPatterns) > 0 {
-		update := api.PublicFilesUpdate{Patterns: settings.PublicPatterns, Additive: true, KeepHidden: true}
-		if err := r.Client.UpdatePublicFiles(ctx, settings.ID, update, client.Precondition{IfVersion: version}); err != nil {
+	if len(exported.PublicPatterns) > 0 {
+		update := api.PublicFilesUpdate{Patterns: exported.PublicPatterns, Additive: true, KeepHidden: true}
+		if err := r.Client.UpdatePublicFiles(ctx, exported.ID, update, client.Precondition{IfVersion: stored.Version}); err != nil {
 			return err
 		}
 	}
-	if settings.IsWithdrawn {
-		if _, err := r.Client.WithdrawVideo(ctx, settings.ID); err != nil {
-			return err
-		}
-	}
-	_, err := r.Client.SetPeriod(ctx, settings.ID, settings.Period)
+	_, err := r.Client.SetPeriod(ctx, exported.ID, exported.Period)
 	return err
-}
-
-// restoreHides repeats each pattern that selects only hidden files, because one may have had exceptions, and then hides the other files by name.
-func (r *Restore) restoreHides(ctx context.Context, settings *api.VideoSettings) error {
-	if len(settings.HiddenFiles) == 0 {
-		return nil
-	}
-	files, err := r.Client.GetPublicFiles(ctx, settings.ID)
-	if err != nil {
-		return err
-	}
-	isHidden, matcher := map[string]bool{}, video.NewPatternMatcher(settings.HiddenPatterns)
-	for _, filePath := range settings.HiddenFiles {
-		isHidden[filePath] = true
-	}
-	isUsable := map[int]bool{}
-	for _, file := range files.Unreferenced {
-		for index := range matcher.FindEntries(file.Path) {
-			wasUsable, isKnown := isUsable[index]
-			isUsable[index] = isHidden[file.Path] && (wasUsable || !isKnown)
-		}
-	}
-	var patterns []string
-	for index, pattern := range settings.HiddenPatterns {
-		if isUsable[index] && video.CheckNewPatterns([]string{pattern}, nil) == nil {
-			patterns = append(patterns, pattern)
-		}
-	}
-	matcher = video.NewPatternMatcher(patterns)
-	for _, filePath := range slices.DeleteFunc(slices.Clone(settings.HiddenFiles), matcher.Hides) {
-		patterns = append(patterns, api.EscapePattern(filePath))
-	}
-	for batch := range slices.Chunk(patterns, hidesPerRequest) {
-		if _, err := r.Client.HideFiles(ctx, settings.ID, batch); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,19 +1,20 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/command"
-	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/cli/s3bucket"
 )
 
 // outcome is what a command has done for one video.
@@ -34,57 +35,59 @@ const (
 const maxAttemptCount = 4
 
 // exportVideo makes the export equal to the present state of a video, whichever changes have led to it.
-func (e *exporter) exportVideo(ctx context.Context, id string) (result outcome, err error) {
+func (e *exporter) exportVideo(ctx context.Context, id string) (outcome, error) {
+	return e.retryExport(ctx, id, false)
+}
+
+// retryExport copies the files again if mayLackFiles.
+func (e *exporter) retryExport(ctx context.Context, id string, mayLackFiles bool) (result outcome, err error) {
 	for range maxAttemptCount {
-		if result, err = e.exportCurrentVersion(ctx, id); !errors.Is(err, client.ErrVersionChanged) && !client.HasStatus(err, http.StatusNotFound) {
+		if result, err = e.exportCurrentVersion(ctx, id, mayLackFiles); !errors.Is(err, client.ErrVersionChanged) && !client.HasStatus(err, http.StatusNotFound) {
 			break
 		}
 	}
 	return result, err
 }
 
-func (e *exporter) exportCurrentVersion(ctx context.Context, id string) (outcome, error) {
+func (e *exporter) exportCurrentVersion(ctx context.Context, id string, mayLackFiles bool) (outcome, error) {
 	previous, err := e.archive.readRecord(ctx, id)
 	if err != nil && !errors.Is(err, errInvalidObject) {
 		return outcomeFailed, err
 	}
 	settings, err := e.client.GetSettings(ctx, id)
-	if client.HasStatus(err, http.StatusNotFound) {
+	switch {
+	case client.HasStatus(err, http.StatusNotFound):
 		return e.recordDelete(ctx, id, previous)
-	} else if err != nil {
+	case command.IsBatchError(err):
 		return outcomeFailed, err
-	} else if settings.Period.From.Equal(restoringPeriod.From) {
+	case err != nil:
+		return outcomeFailed, errors.Join(err, e.restrictRecord(ctx, previous))
+	case settings.Period.From.Equal(restoringPeriod.From):
 		return outcomeOmitted, omission("its restore is incomplete, so it lacks its settings: run vodstore import again")
 	}
 	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings)}
-	if previous == nil || previous.Directory != next.Directory || !previous.DeletedAt.IsZero() {
-		if err := e.restrictRecord(ctx, previous, settings); err != nil {
+	if previous == nil || previous.Directory != next.Directory || !previous.DeletedAt.IsZero() || mayLackFiles {
+		if err := e.restrictRecord(ctx, previous); err != nil {
 			return outcomeFailed, err
 		}
 		return outcomeCopied, e.copyVideo(ctx, next, previous)
 	} else if next.Files = previous.Files; reflect.DeepEqual(next, previous) {
 		return outcomeUnchanged, nil
 	}
-	return outcomeUpdated, e.archive.writeJSON(ctx, formatRecordName(id), next)
+	return outcomeUpdated, e.writeRecord(ctx, next)
 }
 
-// restrictRecord applies the takedowns of a new version to previous, which may be nil, because the copy may take long or fail.
-func (e *exporter) restrictRecord(ctx context.Context, previous *record, settings *api.VideoSettings) error {
+// restrictRecord applies the takedowns of the ID to previous, which may be nil, because the copy of a new version may take long or fail.
+func (e *exporter) restrictRecord(ctx context.Context, previous *record) error {
 	if previous == nil {
 		return nil
 	}
+	stored, err := e.client.GetRestrictions(ctx, previous.ID)
 	restricted := *previous
-	availability := video.Availability{Period: video.Period(previous.Period), IsWithdrawn: previous.IsWithdrawn}.Intersect(video.Availability{Period: video.Period(settings.Period), IsWithdrawn: settings.IsWithdrawn})
-	if restricted.Period, restricted.IsWithdrawn = api.Period(availability.Period), availability.IsWithdrawn; !availability.Until.IsZero() && !availability.Until.After(availability.From) {
-		restricted.Period, restricted.IsWithdrawn = settings.Period, true
+	if restricted.addRestrictions(&stored); err != nil || reflect.DeepEqual(&restricted, previous) {
+		return err
 	}
-	if slices.ContainsFunc(settings.HiddenPatterns, func(pattern string) bool { return !slices.Contains(previous.HiddenPatterns, pattern) }) {
-		restricted.PublicPatterns = nil // Only the cluster knows which of its files they hide.
-	}
-	if reflect.DeepEqual(&restricted, previous) {
-		return nil
-	}
-	return e.archive.writeJSON(ctx, formatRecordName(previous.ID), &restricted)
+	return e.writeRecord(ctx, &restricted)
 }
 
 // copyVideo leaves an expiry for each directory that no record may name after a crash. previous may be nil.
@@ -104,7 +107,12 @@ func (e *exporter) copyVideo(ctx context.Context, next, previous *record) error 
 		err = e.scheduleExpiry(ctx, previous)
 	}
 	if err == nil {
-		err = e.archive.writeJSON(ctx, formatRecordName(next.ID), next)
+		err = e.writeRecord(ctx, next)
+	}
+	for _, file := range next.Files { // MinIO lists the uploads only of an exact name.
+		if err == nil && file.Size > s3bucket.PartBytes {
+			err = e.abortUploads(ctx, next.Directory+file.Path)
+		}
 	}
 	if err != nil {
 		return err
@@ -112,20 +120,40 @@ func (e *exporter) copyVideo(ctx context.Context, next, previous *record) error 
 	return e.archive.RemoveObject(ctx, formatExpiryName(next.Directory))
 }
 
+// abortUploads removes the parts that a killed run has left.
+func (e *exporter) abortUploads(ctx context.Context, prefix string) error {
+	err := e.archive.AbortUploads(ctx, prefix)
+	if !errors.Is(err, s3bucket.ErrUploadsUnlisted) {
+		return err
+	}
+	e.uploadWarning.Do(func() {
+		fmt.Fprintln(os.Stderr, command.EscapeControls("warning: "+err.Error()+"; allow s3:ListBucketMultipartUploads, or give the bucket a lifecycle rule that aborts them"))
+	})
+	return nil
+}
+
 // recordDelete changes nothing unless the cluster has a record of the delete: an emptied cluster must not empty its export.
 func (e *exporter) recordDelete(ctx context.Context, id string, previous *record) (outcome, error) {
-	if previous == nil || !previous.DeletedAt.IsZero() {
-		return outcomeUnchanged, nil
+	stored, err := e.client.GetRestrictions(ctx, id)
+	if err != nil || !stored.IsDeleted || previous == nil && len(stored.Hides) == 0 {
+		return outcomeUnchanged, err // If the video exists again, the change log has an entry for it.
 	}
-	if _, err := e.client.GetVideo(ctx, id); err == nil || client.HasStatus(err, http.StatusNotFound) && !command.WasDeleted(err) {
-		return outcomeUnchanged, nil // If the video exists again, the change log has an entry for it.
-	} else if !command.WasDeleted(err) {
-		return outcomeFailed, err
-	} else if err := e.scheduleExpiry(ctx, previous); err != nil {
+	next := *cmp.Or(previous, newRecordWithoutFiles(id))
+	if next.addRestrictions(&stored); !next.DeletedAt.IsZero() {
+		if reflect.DeepEqual(&next, previous) {
+			return outcomeUnchanged, nil
+		}
+		return outcomeUpdated, e.writeRecord(ctx, &next)
+	} else if err := e.scheduleExpiry(ctx, &next); err != nil {
 		return outcomeFailed, err
 	}
-	previous.DeletedAt = time.Now().UTC().Truncate(time.Second)
-	return outcomeDeleted, e.archive.writeJSON(ctx, formatRecordName(id), previous)
+	next.DeletedAt = time.Now().UTC().Truncate(time.Second)
+	return outcomeDeleted, e.writeRecord(ctx, &next)
+}
+
+func newRecordWithoutFiles(id string) *record {
+	settings := api.VideoSettings{ID: id, SHA256: strings.Repeat("0", contentKeySize)}
+	return &record{VideoSettings: settings, Directory: formatDirectory(&settings)}
 }
 
 func (e *exporter) scheduleExpiry(ctx context.Context, exported *record) error {
@@ -143,7 +171,7 @@ func (e *exporter) removeExpiredFiles(ctx context.Context) error {
 		if len(contentKey) != contentKeySize || !e.isInShard(id) || time.Since(expiry.ModifiedAt) < e.Retention {
 			continue
 		}
-		if err := e.removeUnusedDirectory(ctx, id, videosDirectory+name+"/"); errors.Is(err, errInvalidObject) {
+		if err := e.changeVideo(ctx, id, func() error { return e.removeUnusedDirectory(ctx, id, videosDirectory+name+"/") }); errors.Is(err, errInvalidObject) {
 			continue // The record may name the directory.
 		} else if err != nil {
 			return err
@@ -159,10 +187,18 @@ func (e *exporter) removeUnusedDirectory(ctx context.Context, id, directory stri
 	isNamed := current != nil && current.Directory == directory
 	if err != nil || isNamed && current.DeletedAt.IsZero() {
 		return err
+	} else if isNamed && len(current.Hides) > 0 { // A hide outlasts its video.
+		remainder := newRecordWithoutFiles(id)
+		remainder.Hides, remainder.DeletedAt = current.Hides, current.DeletedAt
+		err = e.archive.writeJSON(ctx, formatRecordName(id), remainder)
 	} else if isNamed {
-		if err := e.archive.RemoveObject(ctx, formatRecordName(id)); err != nil {
-			return err
-		}
+		err = e.archive.RemoveObject(ctx, formatRecordName(id))
+	}
+	if err == nil {
+		err = e.abortUploads(ctx, directory)
+	}
+	if err != nil {
+		return err
 	}
 	return e.archive.RemoveDirectory(ctx, directory)
 }

@@ -38,6 +38,8 @@ type DenyList struct {
 	Site *Site `cbor:"6,keyasint,omitempty"`
 	// Held is stored here, because the ID has no record.
 	Held HeldAvailability `cbor:"7,keyasint,omitzero"`
+	// RestoredDigest identifies the restrictions that a restore has last added, and the version that was current.
+	RestoredDigest uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // DenyEntry hides the files of Pattern, except those of Exceptions. All patterns are in Unicode NFC.
@@ -47,6 +49,23 @@ type DenyEntry struct {
 	Exceptions []string
 	// IsUnverified means that Pattern was not compared with the files of all versions, so it may be misspelled.
 	IsUnverified bool
+}
+
+// ParseDenyList validates entries, which no version has verified.
+func ParseDenyList(entries []DenyEntry) (list DenyList, _ error) {
+	var normalized []DenyEntry
+	for _, entry := range entries {
+		if _, err := parsePatterns(append(slices.Clip(entry.Exceptions), entry.Pattern)); err != nil {
+			return list, err
+		}
+		normalized = append(normalized, DenyEntry{Pattern: NormalizePattern(entry.Pattern), Exceptions: normalizePatterns(entry.Exceptions), IsUnverified: true})
+	}
+	slices.SortFunc(normalized, func(x, y DenyEntry) int { return strings.Compare(x.Pattern, y.Pattern) })
+	if len(slices.CompactFunc(slices.Clone(normalized), func(x, y DenyEntry) bool { return x.Pattern == y.Pattern })) < len(normalized) {
+		return list, errors.New("a hidden pattern is repeated")
+	}
+	err := list.setEntries(normalized)
+	return list, err
 }
 
 // SelectLaterDenyList merges two states of one list, either of which may be nil.

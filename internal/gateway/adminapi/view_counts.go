@@ -8,6 +8,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -30,6 +31,10 @@ func (s *Server) PutViewCounts(writer http.ResponseWriter, request *http.Request
 	}
 	if _, err := callLeader(request.Context(), s, control.LoadViewCounts, &counts, viewCountsTimeout); err != nil {
 		return err
+	} else if catalog.GetAttempt(request.Context()) != nil {
+		if err := s.Catalog.RecordResponse(request.Context(), catalog.SettingsID); err != nil {
+			return err
+		}
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil

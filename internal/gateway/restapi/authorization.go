@@ -24,10 +24,10 @@ var patternsByScope = map[credentials.Scope][]string{
 		"GET /v1/videos", "/v1/search", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id", "/v1/origins",
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
-		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish",
+		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish", "/v1/videos/{id}/restrictions",
 		"/v1/buckets", "/v1/buckets/{bucket}/staged", "/v1/buckets/{bucket}/commit",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "/v1/buckets", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "/v1/changes"},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/buckets", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "GET /v1/videos/{id}/restrictions", "/v1/changes"},
 	credentials.ScopeDelete: {
 		"GET /v1/videos", "/v1/search", "DELETE /v1/videos/{id}", "/v1/videos/{id}/withdraw",
 		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes", "/v1/buckets",

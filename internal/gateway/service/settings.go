@@ -29,7 +29,7 @@ func (s *Service) GetSettings(ctx context.Context, id string) (*api.VideoSetting
 	for _, entry := range stored.GetDenyList().Entries {
 		settings.HiddenPatterns = append(settings.HiddenPatterns, entry.Pattern)
 	}
-	if len(stored.Patterns)+len(settings.HiddenPatterns) == 0 {
+	if settings.Hides = describeHides(stored.GetDenyList()); len(stored.Patterns)+len(settings.Hides) == 0 {
 		return settings, nil
 	}
 	files, err := s.readMarkedFiles(ctx, placement, stored)

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -14,10 +17,8 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-// GetRestrictions returns all takedowns of the ID.
-func (s *VideoState) GetRestrictions(now time.Time) videostate.Restrictions {
-	denyList := *cmp.Or(s.DenyList, &video.DenyList{})
-	state := videostate.State{Deletions: s.Deletions, Held: denyList.Held}
+func (s *VideoState) getState() *videostate.State {
+	state := &videostate.State{ID: s.ID, Deletions: s.Deletions, Held: cmp.Or(s.DenyList, &video.DenyList{}).Held}
 	for _, version := range s.Versions {
 		if version == s.GetCurrent() {
 			state.Current = &version.Record
@@ -25,9 +26,56 @@ func (s *VideoState) GetRestrictions(now time.Time) videostate.Restrictions {
 			state.Retained = append(state.Retained, &version.Record)
 		}
 	}
-	restrictions := state.GetRestrictions(now)
-	restrictions.Removals, restrictions.DenyList = s.RemovalOrders, denyList
+	return state
+}
+
+// GetRestrictions returns all takedowns of the ID.
+func (s *VideoState) GetRestrictions(now time.Time) videostate.Restrictions {
+	restrictions := s.getState().GetRestrictions(now)
+	restrictions.Removals, restrictions.DenyList = s.RemovalOrders, *cmp.Or(s.DenyList, &video.DenyList{})
 	return restrictions
+}
+
+// ListServedVersions returns the current version and those that it has replaced.
+func (s *VideoState) ListServedVersions() []*video.Record {
+	state := s.getState()
+	if state.Current == nil {
+		return nil
+	}
+	return append(slices.DeleteFunc(state.Retained, func(record *video.Record) bool { return state.IsTrashed(record) || state.IsErased(record) }), state.Current)
+}
+
+// RestoreRestrictions is ApplyRestrictions for those of an export. If isDeleted, it records a delete unless id has a video. It does
+// nothing if they were the last that it added to the current version, because a client may have ended some since.
+func (c *Catalog) RestoreRestrictions(ctx context.Context, id string, restrictions videostate.Restrictions, isDeleted bool) (isChanged, isRepeated bool, err error) {
+	order := schema.EncodeTime(c.Now())
+	state, err := c.GetVideoState(ctx, id)
+	if err != nil {
+		return false, false, err
+	}
+	var digest uint64
+	if current := state.GetCurrent(); current != nil {
+		if digest = xxh3.HashString(fmt.Sprint(current.GetPublicVersion(), isDeleted, schema.EncodeValue(restrictions))); state.DenyList != nil && state.DenyList.RestoredDigest == digest {
+			return false, true, nil
+		}
+	} else if isDeleted && state.GetLastOrder() == 0 {
+		restrictions.Deletions.TrashOrder = order
+	}
+	if isChanged, err = c.ApplyRestrictions(ctx, id, restrictions, c.trashRetention); err != nil || digest == 0 {
+		return isChanged, false, err
+	}
+	return isChanged, false, c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		return c.getShard(id).update(ctx, func(ctx context.Context) (*change, error) {
+			state, err := c.getShard(id).readState(ctx, id)
+			if err != nil {
+				return nil, err
+			}
+			return c.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (isChanged bool, _ videostate.Operation) {
+				isChanged, list.RestoredDigest = list.RestoredDigest != digest, digest
+				return isChanged, ""
+			})
+		})
+	})
 }
 
 // ApplyRestrictions adds restrictions to those of id, which need not have a video. It is idempotent. Deleted versions stay in the trash for retainFor.
@@ -85,38 +133,49 @@ func (c *Catalog) prepareRestrictionStep(ctx context.Context, id string, restric
 
 // prepareDenyListStep adds the hides of restrictions, and its availability if no record can store that.
 func (c *Catalog) prepareDenyListStep(ctx context.Context, state *storedState, restrictions *videostate.Restrictions, retainFor time.Duration) (*change, error) {
+	return c.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (bool, videostate.Operation) {
+		if list.Sequence == 0 {
+			list.IsIncomplete = restrictions.DenyList.IsIncomplete
+		}
+		if hasNewHides, _ := list.AddHides(&restrictions.DenyList); hasNewHides {
+			return true, videostate.OperationPublicFiles
+		} else if !c.Now().Before(list.Held.ExpiresAt) {
+			list.Held = video.HeldAvailability{}
+		}
+		previous := list.Held.Availability
+		list.Held = video.HeldAvailability{Availability: previous.Intersect(restrictions.Availability), ExpiresAt: c.Now().Add(retainFor)}
+		lacksRecord := restrictions.Deletions.GetLastOrder() > 0 && state.Current == nil && len(state.ListTrashEntries(c.Now())) == 0
+		return lacksRecord && retainFor > 0 && list.Held.Availability != previous, videostate.OperationAvailability
+	})
+}
+
+// prepareDenyListEdit returns nil unless edit reports a change. An empty operation has no entry in the change log, and no purge event.
+func (c *Catalog) prepareDenyListEdit(ctx context.Context, state *storedState, edit func(*video.DenyList) (bool, videostate.Operation)) (*change, error) {
 	var list video.DenyList
 	key := formatDenyListKey(state.ID)
 	revision, err := c.getShard(state.ID).ReadValue(ctx, key, &list)
 	if err != nil {
 		return nil, err
 	}
-	hasNewHides, _ := list.AddHides(&restrictions.DenyList)
-	operation := videostate.OperationPublicFiles
-	if !hasNewHides {
-		if !c.Now().Before(list.Held.ExpiresAt) {
-			list.Held = video.HeldAvailability{}
-		}
-		held := list.Held.Availability.Intersect(restrictions.Availability)
-		if held == list.Held.Availability || restrictions.Deletions.GetLastOrder() == 0 || state.Current != nil || len(state.ListTrashEntries(c.Now())) > 0 {
-			return nil, nil
-		}
-		list.Held, operation = video.HeldAvailability{Availability: held, ExpiresAt: c.Now().Add(retainFor)}, videostate.OperationAvailability
-	}
-	if list.Sequence == 0 {
+	isChanged, operation := edit(&list)
+	if !isChanged {
+		return nil, nil
+	} else if list.Sequence == 0 {
 		files, _, err := c.ReadFiles(ctx, state.ID)
 		if err != nil && !errors.Is(err, kv.ErrNotFound) {
 			return nil, err
 		}
-		list.IsIncomplete = restrictions.DenyList.IsIncomplete || err == nil && files.DenyList.IsIncomplete
+		list.IsIncomplete = list.IsIncomplete || err == nil && files.DenyList.IsIncomplete
 	}
-	next := c.replaceDenyList(state.ID, &list, getHistory(ctx).incarnation, state.Current, c.needsNotices())
+	next := c.replaceDenyList(state.ID, &list, getHistory(ctx).incarnation, state.Current, c.needsNotices() && operation != "")
 	next.conditions = append(state.areUnchanged(), kv.HasRevision(key, revision))
 	if state.Current == nil && state.TrashOrder > 0 { // A concurrent upload must read Held again.
 		next.operations = append(next.operations, putDeletions(state.ID, state.Deletions))
 	}
-	next.changes = []videostate.Change{videostate.NewChange(state.ID, operation, state.Current, getActor(ctx), c.Now())}
-	next.changes[0].AddNotices(next.markers.Markers)
+	if operation != "" {
+		next.changes = []videostate.Change{videostate.NewChange(state.ID, operation, state.Current, getActor(ctx), c.Now())}
+		next.changes[0].AddNotices(next.markers.Markers)
+	}
 	return next, nil
 }
 

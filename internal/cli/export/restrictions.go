@@ -1,0 +1,67 @@
+package export
+
+import (
+	"slices"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+func (r *record) getAvailability() video.Availability {
+	return video.Availability{Period: video.Period(r.Period), IsWithdrawn: r.IsWithdrawn}
+}
+
+// restrictAvailability replaces an empty period, which a restore could not set, by a withdrawal.
+func (r *record) restrictAvailability(other video.Availability) {
+	availability := r.getAvailability().Intersect(other)
+	if !availability.Until.IsZero() && !availability.Until.After(availability.From) {
+		availability = video.Availability{IsWithdrawn: true, Period: video.Period{From: availability.From}}
+	}
+	r.Period, r.IsWithdrawn = api.Period(availability.Period), availability.IsWithdrawn
+}
+
+// addRestrictions takes those of the ID in the cluster. PublicPatterns select no file that was hidden before.
+func (r *record) addRestrictions(stored *api.StoredRestrictions) {
+	isRemoved := len(stored.Versions) > 0 && !slices.Contains(stored.Versions, r.Version)
+	r.restrictAvailability(video.Availability{Period: video.Period(stored.Period), IsWithdrawn: stored.IsWithdrawn || isRemoved})
+	r.Hides = stored.Hides
+}
+
+// getRestrictions takes the unreferenced files of the video, or nil. Only a record of v0.8.0, which has no exceptions, needs them.
+func (r *record) getRestrictions(files []api.UnreferencedFile) api.Restrictions {
+	restrictions := api.Restrictions{IsDeleted: !r.DeletedAt.IsZero(), IsWithdrawn: r.IsWithdrawn, Period: r.Period, Hides: r.Hides}
+	if !r.lacksExceptions() {
+		return restrictions
+	}
+	isHidden, matcher, matched := map[string]bool{}, video.NewPatternMatcher(r.HiddenPatterns), map[int][]api.UnreferencedFile{}
+	for _, filePath := range r.HiddenFiles {
+		isHidden[filePath] = true
+	}
+	for _, file := range files {
+		for index := range matcher.FindEntries(file.Path) {
+			matched[index] = append(matched[index], api.UnreferencedFile{Path: file.Path, Public: !isHidden[file.Path]})
+		}
+	}
+	for index, pattern := range r.HiddenPatterns { // The file without a path keeps * from being an exception.
+		restrictions.Hides = append(restrictions.Hides, api.HideEntry{Pattern: pattern, Exceptions: api.BuildPublicPatterns(append(matched[index], api.UnreferencedFile{}))})
+	}
+	return restrictions
+}
+
+func (r *record) lacksExceptions() bool { return len(r.Hides) == 0 && len(r.HiddenPatterns) > 0 }
+
+func (r *record) isRestricted() bool {
+	return !r.DeletedAt.IsZero() || !r.getAvailability().IsZero() || len(r.Hides)+len(r.HiddenPatterns) > 0
+}
+
+// getStoredAvailability returns the zero value for nil, and for the period of an incomplete restore.
+func getStoredAvailability(stored *api.Video) video.Availability {
+	if stored == nil || stored.Availability == nil || isRestoring(stored) {
+		return video.Availability{}
+	}
+	return video.Availability{Period: video.Period(stored.Availability.Period), IsWithdrawn: stored.Availability.State == api.StateWithdrawn}
+}
+
+func isRestoring(stored *api.Video) bool {
+	return stored.Availability != nil && stored.Availability.From.Equal(restoringPeriod.From)
+}

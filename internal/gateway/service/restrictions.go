@@ -1,0 +1,57 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
+)
+
+// GetRestrictions describes the takedowns of id from one lookup.
+func (s *Service) GetRestrictions(ctx context.Context, id string) (*api.StoredRestrictions, error) {
+	state, err := s.Catalog.GetVideoState(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	restrictions := state.GetRestrictions(s.Catalog.Now())
+	result := &api.StoredRestrictions{Restrictions: api.Restrictions{
+		IsDeleted:   state.GetCurrent() == nil && state.GetLastOrder() > 0,
+		IsWithdrawn: restrictions.Availability.IsWithdrawn, Period: api.Period(restrictions.Availability.Period), Hides: describeHides(&restrictions.DenyList),
+	}}
+	for _, record := range state.ListServedVersions() {
+		result.Versions = append(result.Versions, record.GetPublicVersion().String())
+	}
+	return result, nil
+}
+
+func describeHides(list *video.DenyList) (hides []api.HideEntry) {
+	for _, entry := range list.Entries {
+		hides = append(hides, api.HideEntry{Pattern: entry.Pattern, Exceptions: entry.Exceptions})
+	}
+	return hides
+}
+
+// AddRestrictions takes those that an export has recorded.
+func (s *Service) AddRestrictions(ctx context.Context, id string, added *api.Restrictions) (result api.AddedRestrictions, err error) {
+	from, until := added.Period.FormatBounds()
+	start, startErr := video.ParsePeriod(from, "") // The period may be empty.
+	end, endErr := video.ParsePeriod("", until)
+	restrictions := videostate.Restrictions{Availability: video.Availability{IsWithdrawn: added.IsWithdrawn, Period: video.Period{From: start.From, Until: end.Until}}}
+	entries := make([]video.DenyEntry, len(added.Hides))
+	for index, hide := range added.Hides {
+		entries[index] = video.DenyEntry{Pattern: hide.Pattern, Exceptions: hide.Exceptions}
+	}
+	restrictions.DenyList, err = video.ParseDenyList(entries)
+	if err := cmp.Or(startErr, endErr, err); err != nil {
+		return result, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	if result.IsChanged, result.IsRepeated, err = s.Catalog.RestoreRestrictions(ctx, id, restrictions, added.IsDeleted); err != nil || catalog.GetAttempt(ctx) == nil {
+		return result, err
+	}
+	SetStoredBody(ctx, result)
+	return result, s.Catalog.RecordResponse(ctx, id)
+}

@@ -1,0 +1,20 @@
+# The former site's exporter overwrote the new one's export
+
+**Found by:** A model-run black-box check of the leads of other areas.
+
+**Symptom:** After a restore and `--take-over`, the former site returned. Its running exporter overwrote the records,
+status and verify passed, and the next restore had replaced bytes and a deleted video.
+
+**Cause:** An exporter read the export's owner only at its start.
+
+**Fix:** It reads the owner before each record, removal and checkpoint, and exits if that has changed. A pause can still
+delay a write beyond a take-over, so it reads the owner again afterwards, and then leaves `state/conflicts/<id>`.
+Status, verify and a restore fail for such a video until the new owner has copied it again, within a minute. A
+checkpoint names its cluster, and another ignores it.
+
+**Test:** `TestDelayedWriteOfAFormerExporterIsReportedAndRepaired`.
+
+**Cost:** Two more small reads for each changed video. A former exporter that is killed between a delayed write and its
+next read leaves no conflict.
+
+**What failed:** Conditional writes were rejected without a trial, because a server that ignores them would look safe.
