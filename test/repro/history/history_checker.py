@@ -237,7 +237,7 @@ class Checker:
         self.violations += LifecycleChecker(operations, [change for change in self.changes if change["id"] == video_id], rebuilt_at).run_checks(pages)
 
     def check_object(self, key, operations):
-        """An S3 key is a linearizable register until the deletion of its prefix's entry, after which the video stays deleted."""
+        """An S3 key is a linearizable register. After the deletion of its prefix's entry, the video stays deleted, and only commits and downloads of it are refused."""
         entry_key = "/".join(key.split("/")[:2]) + "/r0/index.m3u8"
         takedown = next((operation for operation in self.by_id.get(entry_key, []) if "is_takedown" in operation), {"start": math.inf, "status": 0})
         selected = []
@@ -245,9 +245,9 @@ class Checker:
             kind, status, precedes_takedown = operation["kind"].removeprefix("s3_"), operation["status"], operation["end"] < takedown["start"]
             if kind == "video" and status == 200 and takedown["status"] == 204:
                 self.add_violation("S3 video survives the deletion of its entry", operation)
-            elif kind not in ("get", "video") and 400 <= status < 500 and precedes_takedown:
+            elif kind not in ("get", "video") and 400 <= status < 500 and (precedes_takedown or kind not in ("commit", "source")):
                 self.add_violation("S3 request refused", operation)
-            elif kind in ("put", "delete") and may_apply(operation) or kind == "get" and status in (200, 404) and precedes_takedown:
+            elif kind in ("put", "delete") and may_apply(operation) or kind == "get" and status in (200, 404):
                 selected.append({**operation, "kind": kind, "is_object": True, "deleted": True})
         if selected and (operation := find_nonlinearizable(selected)):
             self.add_violation("S3 object not linearizable", operation)
@@ -256,7 +256,7 @@ class Checker:
         """C5, C8, C9, C33, K6, K46."""
         for operation in self.operations:
             status, start, end = operation["status"], operation["start"], operation["end"]
-            if "error" in operation or status in (401, 410, 500) or status == 400 and operation["kind"] != "s3_commit" or status == 409 and operation["kind"] not in ("purge", "undelete"):
+            if "error" in operation or status in (401, 410, 500) or status == 400 and operation["kind"] != "s3_commit" or status == 409 and operation["kind"] not in ("purge", "undelete", "s3_commit"):
                 self.add_violation("wrong response", operation)
             if self.has_fault(operation["gateway"], start - RECOVERY_SECONDS, end):
                 continue

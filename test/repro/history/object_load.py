@@ -32,7 +32,7 @@ def create_bucket(cluster: Cluster) -> None:
 
 
 class ObjectLoad:
-    """A prefix lives for a few commits, until the deletion of its entry. The ID of an operation is its key."""
+    """A prefix lives for a few commits, until shortly after the deletion of its entry. The ID of an operation is its key."""
 
     def __init__(self, load: Load, movie: bytes) -> None:
         self.load, self.cluster, self.random, self.movie = load, load.cluster, load.random, movie
@@ -79,20 +79,20 @@ class ObjectLoad:
             if response.status == 200:
                 archive = tarfile.open(fileobj=io.BytesIO(response.body))
                 digests = {member.name: compute_md5(archive.extractfile(member).read()) for member in archive}
-            for name in REGISTER_NAMES + (ENTRY_NAME,) if response.status in (200, 404) else ():
+            for name in {200: REGISTER_NAMES + (ENTRY_NAME,), 404: (ENTRY_NAME,)}.get(response.status, ()):
                 self.record_read(download, f"vod/{video_id}/{name}", digests.get(name), start=commit["start"])
 
     def run_prefix_lifecycle(self) -> None:
         video_id = f"prefix-{next(self.load.counter):05}"
         for name, content in build_package().items():
-            # With a second playlist, a commit could succeed after the deletion of the entry.
+            # With a second playlist, a first commit that follows the deletion of the entry would be valid.
             if name != "master.m3u8" and self.put_object(f"vod/{video_id}/{name}", content) != 200:
                 return
         self.video_id = video_id
         time.sleep(self.random.random() * 3)
         self.send_request("s3_delete", f"vod/{video_id}/{ENTRY_NAME}", "DELETE", is_takedown=True)
-        self.video_id = None
         time.sleep(self.random.random())
+        self.video_id = None
         self.load.send_request("s3_video", f"vod/{video_id}/", "GET", f"/v1/videos/{video_id}")
 
     def run_prefix_operation(self) -> None:
