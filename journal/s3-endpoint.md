@@ -62,14 +62,15 @@ Beside 385 viewers at 90% of the capacity (`outage-site.yaml` with one gateway),
 
 ## Conformance
 
-`ceph/s3-tests` (5b39871) has 760 tests in `test_s3.py`. 168 use only these calls, with one account and without ACLs, tags, versions or encryption, and are not marked as failing on AWS. 150 of them pass:
+`ceph/s3-tests` (5b39871) has 760 tests in `test_s3.py`. 168 use only these calls, with one account and without ACLs, tags, versions or encryption, and are not marked as failing on AWS. 155 of them pass:
 
 | Failures | Reason |
 | --- | --- |
-| 4 | Checksums are not returned. |
+| 4 | Checksums are not stored with an object. |
 | 3 | Conditional writes are not implemented. |
-| 3 | `encoding-type=url` encodes a space as `+`, and also encodes the prefix in a version 1 listing. |
-| 3 | A presigned PUT with a negative lifetime gets 400, a key with control characters 404, and a copy beyond the source's end `InvalidArgument`. |
+| 2 | A presigned PUT with a negative lifetime gets 400, and a key with control characters 404. |
 | 2 | An empty continuation token and `x-amz-delete-marker: false` are omitted. |
-| 2 | Headers are stored as sent: non-ASCII metadata, and `aws-chunked` on a body that is not chunked. |
+| 1 | Non-ASCII metadata is stored as sent. |
 | 1 | A signed PUT needs `Content-Length`. |
+
+The last five were counted by running 315 tests, selected by marks and names, on v0.8.0 and after [its fixes](bugs/s3_conformance_failures.md): 193 and 198 passed, and none was lost.

@@ -10,6 +10,8 @@
 
 **Test.** `TestSignaturesAreValidByTheClusterTime`.
 
-**Cost.** A gateway whose clock is ahead still refuses a form early, because versitygw checks that inside its handler. The `Date` of its responses is also the wall clock's.
+**Still open.** A gateway whose clock is ahead refuses a form early, because versitygw checks the policy inside its handler. `TestFormIsValidUntilItsExpiryByTheClusterTime` is the expected failure. The `Date` of a response is also the wall clock's, which fasthttp does not let a handler set.
+
+**Cost.** A second path for signatures, which runs only with a wrong clock.
 
 **What failed.** A middleware added through versitygw's option runs before the one that resets the account.

@@ -23,6 +23,7 @@ func TestGuards(t *testing.T) {
 	h := startHarness(t, 12)
 	t.Run("OversizedBody", h.testOversizedBody)
 	t.Run("RevokedBody", h.testRevokedBody)
+	t.Run("RevokedQueuedWrite", h.testRevokedQueuedWrite)
 	t.Run("Shutdown", h.testShutdown)
 	t.Run("FileLimit", h.testFileLimit)
 }
@@ -125,4 +126,18 @@ func (h *harness) testFileLimit(t *testing.T) {
 	for _, connection := range connections {
 		require.Equal(t, http.StatusOK, readStatus(t, connection))
 	}
+}
+
+// testRevokedQueuedWrite has two writes wait for a storage node, and revokes the token of one.
+func (h *harness) testRevokedQueuedWrite(t *testing.T) {
+	token, revoke := h.addUploadToken(t, "waiting")
+	require.NoError(t, h.Signal("storage-0", syscall.SIGSTOP))
+	revoked, kept := h.beginPut(t, token, "vod/waiting/revoked", 1, 1), h.beginPut(t, h.Token, "vod/waiting/kept", 1, 1)
+	h.waitForBody(t)
+	revoke()
+	time.Sleep(3 * time.Second) // A write checks its token four times a second.
+	require.NoError(t, h.Signal("storage-0", syscall.SIGCONT))
+	require.Equal(t, http.StatusForbidden, readStatus(t, revoked))
+	require.Equal(t, http.StatusOK, readStatus(t, kept))
+	requireObjects(t, h.endpoints[0], "vod/waiting/", map[string][]byte{"vod/waiting/kept": {0}})
 }

@@ -27,8 +27,11 @@ func checkKeyLength(key *string) error {
 
 func (s *server) PutObject(request context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
 	return runWrite(s, request, writeScopes, bodyOptions, func(ctx context.Context, values options) (output s3response.PutObjectOutput, _ error) {
+		if err := cmp.Or(checkKeyLength(input.Key), s.checkFormExpiry(ctx, request)); err != nil {
+			return output, err
+		}
 		body, err := s.openBody(ctx, request, values, input.Body)
-		if err := cmp.Or(checkKeyLength(input.Key), s.checkFormExpiry(ctx, request), err); err != nil {
+		if err != nil {
 			return output, err
 		}
 		object, err := s.Store.PutObject(ctx, copyString(input.Bucket), copyString(input.Key), values.listStoredHeaders(), body)

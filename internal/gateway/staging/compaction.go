@@ -153,7 +153,7 @@ func (s *Store) compact(ctx context.Context, d directory) error {
 		return nil
 	}
 	for _, operations := range packs {
-		if err := s.appendRemoval(d, operations...); err != nil {
+		if err := s.appendRemoval(s.ctx, d, operations...); err != nil {
 			return err
 		}
 	}

@@ -137,7 +137,7 @@ func (s *Store) deleteKeys(ctx context.Context, d directory, plan func() (deleti
 	}
 	if err == nil && len(planned.operations) > 0 && !d.isSingleFile() {
 		defer s.scheduleCompaction(d)
-		if err = s.appendRemoval(d, planned.operations...); err == nil {
+		if err = s.appendRemoval(ctx, d, planned.operations...); err == nil {
 			planned, err = plan()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sort"
 	"time"
 
@@ -36,6 +37,8 @@ const (
 
 // queuedWrite is the operations of one request.
 type queuedWrite struct {
+	// ctx keeps the write from being stored if it ends before the commit of its pack.
+	ctx        context.Context
 	operations []operation
 	body       *body // nil without bytes
 	result     chan error
@@ -61,18 +64,18 @@ type writeQueue struct {
 }
 
 // appendToLog returns once operations are durable. The writes that queue behind a pack form the next one, in order.
-func (s *Store) appendToLog(d directory, content *body, operations ...operation) error {
-	return <-s.enqueueWrite(queueKey{directory: d}, &queuedWrite{operations: operations, body: content})
+func (s *Store) appendToLog(ctx context.Context, d directory, content *body, operations ...operation) error {
+	return <-s.enqueueWrite(queueKey{directory: d}, &queuedWrite{ctx: ctx, operations: operations, body: content})
 }
 
 // appendRemoval is appendToLog for operations that add no object.
-func (s *Store) appendRemoval(d directory, operations ...operation) error {
-	return <-s.enqueueWrite(queueKey{directory: d, isRemoval: true}, &queuedWrite{operations: operations})
+func (s *Store) appendRemoval(ctx context.Context, d directory, operations ...operation) error {
+	return <-s.enqueueWrite(queueKey{directory: d, isRemoval: true}, &queuedWrite{ctx: ctx, operations: operations})
 }
 
 // appendOnce stores operations in a pack of their own, whose commit also stores the receipt of the catalog.Attempt in ctx.
 func (s *Store) appendOnce(ctx context.Context, request packRequest, operations ...operation) error {
-	return retryWhileUnavailable(ctx, func() error { return s.writePack(ctx, request, []*queuedWrite{{operations: operations}}) })
+	return retryWhileUnavailable(ctx, func() error { return s.writePack(ctx, request, []*queuedWrite{{ctx: ctx, operations: operations}}) })
 }
 
 func (s *Store) enqueueWrite(key queueKey, write *queuedWrite) (result <-chan error) {
@@ -103,7 +106,12 @@ func (s *Store) drainQueue(key queueKey, queue *writeQueue) {
 		if packCount >= minPacksBeforePreparing && !key.isRemoval {
 			next = s.uploader.Prepare(s.ctx, key.getLogID(), sumBodyBytes(batch))
 		}
-		err := retryWhileUnavailable(s.ctx, func() error { return s.writePack(s.ctx, packRequest{queueKey: key, prepared: prepared}, batch) })
+		err := retryWhileUnavailable(s.ctx, func() error {
+			if batch = dropCanceledWrites(batch); len(batch) == 0 {
+				return nil
+			}
+			return s.writePack(s.ctx, packRequest{queueKey: key, prepared: prepared}, batch)
+		})
 		if prepared.Discard(s.ctx); time.Since(startedAt) > maxPreparedAge {
 			next.Discard(s.ctx)
 			next, packCount = nil, 0
@@ -116,6 +124,23 @@ func (s *Store) drainQueue(key queueKey, queue *writeQueue) {
 		}
 		batch = s.takeBatch(key, queue, clientCount, min(time.Since(startedAt), maxBatchDelay))
 	}
+}
+
+// errBatchChanged makes a pack be written again, without its canceled writes.
+var errBatchChanged = api.NewProblem(http.StatusServiceUnavailable, "another write of the same batch was canceled")
+
+func (w *queuedWrite) isCanceled() bool { return w.ctx.Err() != nil }
+
+// dropCanceledWrites answers those writes, and returns the others.
+func dropCanceledWrites(batch []*queuedWrite) (remaining []*queuedWrite) {
+	for _, write := range batch {
+		if write.isCanceled() {
+			write.result <- context.Cause(write.ctx)
+		} else {
+			remaining = append(remaining, write)
+		}
+	}
+	return remaining
 }
 
 func sumBodyBytes(batch []*queuedWrite) (size int64) {
@@ -190,10 +215,14 @@ func (s *Store) writePack(ctx context.Context, request packRequest, batch []*que
 		ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout,
 		Prepared: request.prepared, Precondition: request.precondition, MayUseReserve: request.isRemoval,
 	}
-	if !request.isRemoval && request.directory != bucketDirectory {
-		upload.BeforeCommit = func(ctx context.Context, _ video.Version, _ *manifest.Manifest) error {
-			return s.confirmBucket(ctx, request.directory, operations)
+	upload.BeforeCommit = func(ctx context.Context, _ video.Version, _ *manifest.Manifest) (err error) {
+		if !request.isRemoval && request.directory != bucketDirectory {
+			err = s.confirmBucket(ctx, request.directory, operations)
 		}
+		if err == nil && slices.ContainsFunc(batch, (*queuedWrite).isCanceled) {
+			return errBatchChanged
+		}
+		return err
 	}
 	result, err := s.uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		return media.OpenConcatenation(source, size, int64(len(index)), packObjectBytes), nil

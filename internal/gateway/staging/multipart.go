@@ -27,7 +27,7 @@ func (s *Store) BeginUpload(ctx context.Context, bucketName, key string, headers
 		return "", err
 	}
 	uploadID = fmt.Sprintf("%016x%s", s.Videos.Catalog.Now().UnixNano(), rand.Text())
-	return uploadID, s.appendToLog(d, nil, operation{Kind: beginUpload, Object: &Object{Key: key, ModifiedAt: s.getTime(), Headers: headers, UploadID: uploadID}})
+	return uploadID, s.appendToLog(ctx, d, nil, operation{Kind: beginUpload, Object: &Object{Key: key, ModifiedAt: s.getTime(), Headers: headers, UploadID: uploadID}})
 }
 
 func (s *Store) checkUpload(ctx context.Context, d directory, key, uploadID string) error {
@@ -49,7 +49,7 @@ func (s *Store) PutPart(ctx context.Context, bucket, key, uploadID string, numbe
 		return nil, err
 	}
 	part := &Object{Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: listHeaders(), UploadID: uploadID, PartNumber: number}
-	return part, s.appendToLog(d, received, operation{Kind: putPart, Object: part})
+	return part, s.appendToLog(ctx, d, received, operation{Kind: putPart, Object: part})
 }
 
 // ListParts sorts by number.
@@ -79,7 +79,7 @@ func (s *Store) AbortUpload(ctx context.Context, bucket, key, uploadID string) e
 		return err
 	}
 	defer s.scheduleCompaction(d)
-	return s.appendRemoval(d, operation{Kind: abortUpload, Object: &Object{UploadID: uploadID}})
+	return s.appendRemoval(ctx, d, operation{Kind: abortUpload, Object: &Object{UploadID: uploadID}})
 }
 
 // completion is the object that the parts of an upload form.
@@ -137,7 +137,7 @@ func (s *Store) CompleteUpload(ctx context.Context, bucket, key, uploadID string
 			}, func(source io.ReaderAt) error { return s.commitFile(ctx, d, object, source) })
 		}
 		object.Extents = nil
-		if err := s.appendToLog(d, nil, operation{Kind: completeUpload, Object: object, Parts: parts}); err != nil {
+		if err := s.appendToLog(ctx, d, nil, operation{Kind: completeUpload, Object: object, Parts: parts}); err != nil {
 			return err
 		}
 		_, err := plan() // The operation has no effect if an abort or another part has preceded it.

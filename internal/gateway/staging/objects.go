@@ -61,7 +61,7 @@ func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, obje
 	if d.isSingleFile() {
 		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received) })
 	}
-	write := &queuedWrite{operations: []operation{{Kind: putObject, Object: object}}, body: received}
+	write := &queuedWrite{ctx: ctx, operations: []operation{{Kind: putObject, Object: object}}, body: received}
 	return s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) })
 }
 

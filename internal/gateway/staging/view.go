@@ -194,7 +194,7 @@ func (s *Store) visitView(ctx context.Context, d directory, visit func(*view)) e
 			break
 		}
 		// The version was deleted or replaced before its release, which must not show its objects as staged again.
-		err = s.appendRemoval(d, operation{Kind: releaseSnapshot, Version: lastCommit.Version})
+		err = s.appendRemoval(s.ctx, d, operation{Kind: releaseSnapshot, Version: lastCommit.Version})
 		s.scheduleCompaction(d)
 	}
 	return err
