@@ -3,6 +3,7 @@ package s3bucket
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -42,12 +43,27 @@ func Open(location string, config Config) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	// The library's retries end within seconds and exclude response bodies, so retryRequest replaces them.
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: config.Region, MaxRetries: 1})
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: config.Region, MaxRetries: 1, Transport: expiresRemover{transport}})
 	if err != nil {
 		return nil, err
 	}
 	return (&Bucket{client: client, isAnonymous: keys == nil, retryTimeout: config.RetryTimeout, hasResponded: new(atomic.Bool)}).WithLocation(location)
+}
+
+// expiresRemover deletes the header Expires, which may be any text. The library fails a response in which it is no HTTP date.
+type expiresRemover struct{ http.RoundTripper }
+
+func (r expiresRemover) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := r.RoundTripper.RoundTrip(request)
+	if err == nil {
+		response.Header.Del("Expires")
+	}
+	return response, err
 }
 
 // WithLocation returns another bucket or directory of the same server.

@@ -171,3 +171,15 @@ func TestFailingCredentialProviderIsAnError(t *testing.T) {
 		})
 	}
 }
+
+func TestInvalidExpiresHeaderIsIgnored(t *testing.T) {
+	bucket := startBucket(t, func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.Header().Set("Expires", "0")
+		return false
+	})
+	bucket.retryTimeout = 0
+	bucket.putObject("index.m3u8", "", []byte("#EXTM3U"))
+	content, err := bucket.ReadStart(t.Context(), bucket.listAll()[0], 100)
+	require.NoError(t, err)
+	require.Equal(t, "#EXTM3U", string(content))
+}

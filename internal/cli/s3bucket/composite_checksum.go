@@ -39,15 +39,12 @@ type partLayout struct {
 
 // loadSizes assumes in the first attempt that all parts but the last have one size, as every common tool writes them.
 func (l *partLayout) loadSizes(ctx context.Context, b *Bucket, file discovery.File) error {
-	_, suffix, _ := strings.Cut(file.EntityTag, "-")
-	count, _ := strconv.Atoi(suffix)
-	if l.attemptCount++; count < 1 || count > maxPartCount {
+	count := parsePartCount(file.EntityTag)
+	if l.attemptCount++; count == 0 {
 		return nil
 	}
 	firstBytes, err := b.getPartSize(ctx, file, 1)
-	sizes := slices.Repeat([]int64{firstBytes}, count)
-	sizes[count-1] = file.Size - firstBytes*int64(count-1)
-	isUniform := sizes[count-1] > 0 && sizes[count-1] <= firstBytes
+	sizes, isUniform := listUniformSizes(file.Size, firstBytes, count)
 	if isSupported := count == 1 || firstBytes < file.Size; err == nil && isSupported && (!isUniform || l.attemptCount > 1) {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(concurrentPartLookups)
@@ -71,6 +68,22 @@ func (l *partLayout) loadSizes(ctx context.Context, b *Bucket, file discovery.Fi
 		return err
 	}
 	return nil
+}
+
+// parsePartCount returns 0 unless entityTag ends with a valid number of parts.
+func parsePartCount(entityTag string) int {
+	_, suffix, _ := strings.Cut(entityTag, "-")
+	if count, _ := strconv.Atoi(suffix); count >= 1 && count <= maxPartCount {
+		return count
+	}
+	return 0
+}
+
+// listUniformSizes returns count sizes, all but the last of partBytes. isValid means that the last is positive and no larger.
+func listUniformSizes(totalBytes, partBytes int64, count int) (sizes []int64, isValid bool) {
+	sizes = slices.Repeat([]int64{partBytes}, count)
+	sizes[count-1] = totalBytes - partBytes*int64(count-1)
+	return sizes, sizes[count-1] > 0 && sizes[count-1] <= partBytes
 }
 
 func (b *Bucket) getPartSize(ctx context.Context, file discovery.File, partNumber int) (int64, error) {

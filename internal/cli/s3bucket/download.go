@@ -25,23 +25,23 @@ var md5Pattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)
 // DownloadFile stores the decoded content of file at localPath. It repeats a failed transfer from its
 // start, so that the checksums cover all of it.
 func (b *Bucket) DownloadFile(ctx context.Context, file discovery.File, localPath string, addProgress func(byteCount int64)) error {
-	layout := &partLayout{}
+	attempts := &objectAttempts{}
 	_, err := retryRequest(ctx, b, "download "+b.FormatURL(file.Name), func() (any, error) {
 		output, err := os.OpenFile(localPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 		if err != nil {
 			return nil, err
 		}
-		return nil, cmp.Or(b.copyObject(ctx, file, file.Size, layout, output, addProgress), output.Close())
+		return nil, cmp.Or(b.copyObject(ctx, file, file.Size, attempts, output, addProgress), output.Close())
 	})
 	return err
 }
 
 // ReadStart implements discovery.Source.
 func (b *Bucket) ReadStart(ctx context.Context, file discovery.File, maxBytes int64) ([]byte, error) {
-	layout := &partLayout{}
+	attempts := &objectAttempts{}
 	return retryRequest(ctx, b, "download "+b.FormatURL(file.Name), func() ([]byte, error) {
 		var content bytes.Buffer
-		err := b.copyObject(ctx, file, min(file.Size, maxBytes), layout, writerFunc(func(data []byte) {
+		err := b.copyObject(ctx, file, min(file.Size, maxBytes), attempts, writerFunc(func(data []byte) {
 			content.Write(data[:min(len(data), int(maxBytes)-content.Len())])
 		}), func(int64) {})
 		return content.Bytes(), err
@@ -49,7 +49,7 @@ func (b *Bucket) ReadStart(ctx context.Context, file discovery.File, maxBytes in
 }
 
 // copyObject decodes the first length stored bytes of file. It verifies the checksums of a whole object.
-func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int64, layout *partLayout, destination io.Writer, addProgress func(int64)) (err error) {
+func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int64, attempts *objectAttempts, destination io.Writer, addProgress func(int64)) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
@@ -78,11 +78,20 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 	checksum := expected.Type.Hasher() // nil without a checksum
 	if composite := findCompositeChecksum(file.EntityTag, header); isWhole && composite.IsSet() {
 		timer.Stop() // Each request for a part has its own timeout.
-		if err := layout.loadSizes(ctx, b, file); err != nil {
+		if err := attempts.loadSizes(ctx, b, file); err != nil {
 			return err
-		} else if timer.Reset(idleTimeout); layout.sizes != nil {
-			expected, checksum = composite, newCompositeHash(composite.Type, layout.sizes)
+		} else if timer.Reset(idleTimeout); attempts.sizes != nil {
+			expected, checksum = composite, newCompositeHash(composite.Type, attempts.sizes)
 		}
+	}
+	var multipart *multipartDigest
+	if isWhole && checksum == nil && header.Get("X-Amz-Checksum-Type") != "FULL_OBJECT" && isMultipartMD5(file.EntityTag, header) {
+		timer.Stop()
+		if err := attempts.loadSizes(ctx, b, file); err != nil {
+			return err
+		}
+		timer.Reset(idleTimeout)
+		multipart = newMultipartDigest(file, attempts.sizes)
 	}
 	decodeErr, err := copyDecoded(destination, io.TeeReader(body, writerFunc(func(data []byte) {
 		timer.Reset(idleTimeout)
@@ -91,6 +100,9 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 		}
 		if checksum != nil {
 			checksum.Write(data)
+		}
+		if multipart != nil {
+			multipart.addBytes(data)
 		}
 		byteCount += int64(len(data))
 		addProgress(int64(len(data)))
@@ -106,6 +118,8 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 		return fmt.Errorf("%w: it has the MD5 digest %s, expected %s", errCorrupt, actual, file.EntityTag)
 	case checksum != nil && !bytes.Equal(checksum.Sum(nil), expected.Raw()):
 		return fmt.Errorf("%w: it has the %s checksum %x, expected %x", errCorrupt, expected.Type, checksum.Sum(nil), expected.Raw())
+	case multipart != nil && !attempts.acceptDownload(multipart):
+		return fmt.Errorf("%w, or its ETag %s is no MD5 digest of its parts, so a second download must equal it", errCorrupt, file.EntityTag)
 	case decodeErr != nil:
 		return backoff.Permanent(fmt.Errorf("decode the Content-Encoding %q: %w", header.Get("Content-Encoding"), decodeErr))
 	}
