@@ -92,6 +92,9 @@ func (c *filesListCommand) Run(ctx context.Context, connection *client.Client) e
 // patternBatchSize keeps a list of literal patterns within the limit of video.ParsePublicFiles.
 const patternBatchSize = 1000
 
+// maxRequestPatternCount is the number of paths that a gateway accepts in one publish.
+const maxRequestPatternCount = 100_000
+
 const maxReportedPatternCount = 10
 
 // fileChange selects the files that publish and hide change.
@@ -130,11 +133,8 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 			return slices.Contains(files.HiddenPatterns, video.NormalizePattern(pattern))
 		}
 		unmatched := slices.DeleteFunc(listUnmatchedPatterns(patterns, selection), isHiddenPattern)
-		if c.Change.From != nil && len(patterns) > patternBatchSize {
-			patterns = api.BuildPublicPatterns(selection)
-		}
 		if len(changed) > 0 || slices.ContainsFunc(patterns, isHiddenPattern) {
-			for batch := range slices.Chunk(patterns, patternBatchSize) {
+			for batch := range slices.Chunk(patterns, maxRequestPatternCount) {
 				if err := connection.UpdatePublicFiles(ctx, id, api.PublicFilesUpdate{Patterns: batch, Additive: true}, client.Precondition{IfVersion: files.Version}); err != nil {
 					return nil, err
 				}

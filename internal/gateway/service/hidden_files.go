@@ -139,7 +139,7 @@ func (e *fileEditor) excludeFiles(ctx context.Context, versions []catalog.Versio
 		if files, err := e.listFiles(ctx, version, &video.DenyList{}); err != nil {
 			version.Patterns = video.ExcludePatterns(version.Patterns, video.AddNormalForms(patterns))
 		} else if files.hideFiles(matcher.Hides) > 0 {
-			version.Patterns, _ = files.encodePatterns() // Inexact patterns hide more files.
+			version.Patterns, _ = files.encodePatterns(version.Patterns) // Inexact patterns hide more files.
 		}
 	}
 }

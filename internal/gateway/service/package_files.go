@@ -118,6 +118,9 @@ func (f *packageFiles) listPatterns(patterns []string) []string {
 	selected, err := video.ParseStoredPublicFiles(patterns)
 	if err != nil || video.HasExclusions(patterns) || video.HasDigests(patterns) || // The API has no syntax for these.
 		slices.ContainsFunc(f.listSelected(selected), func(file api.UnreferencedFile) bool { return file.Denied }) {
+		if narrow, isValid := f.buildNarrowPatterns(patterns); isValid {
+			return narrow
+		}
 		return f.buildPatterns()
 	}
 	return append([]string{}, patterns...)
@@ -187,16 +190,52 @@ func (f *packageFiles) buildStoredPatterns() (patterns []string, isExact bool) {
 	return patterns, false
 }
 
-// encodePatterns is buildStoredPatterns, with the digests of the public paths if no list is exact.
-func (f *packageFiles) encodePatterns() (patterns []string, isExact bool) {
-	if patterns, isExact = f.buildStoredPatterns(); isExact {
+// buildNarrowPatterns selects exactly the public files: by those of candidates that select no other file, or else by their paths.
+// An S3 commit and a track edit copy a list to other files, so it must have no directory or wildcard that no user has named.
+func (f *packageFiles) buildNarrowPatterns(candidates []string) (patterns []string, isValid bool) {
+	if video.HasExclusions(candidates) || video.HasDigests(candidates) {
+		candidates = nil
+	}
+	candidates = slices.Compact(slices.Sorted(slices.Values(candidates)))
+	matcher, isTooWide := video.NewPatternMatcher(candidates), map[string]bool{}
+	for _, file := range f.unreferenced {
+		for index := range matcher.FindEntries(file.Path) {
+			isTooWide[candidates[index]] = isTooWide[candidates[index]] || !file.Public
+		}
+	}
+	patterns = slices.DeleteFunc(append([]string{}, candidates...), func(pattern string) bool { return isTooWide[pattern] })
+	kept, err := video.ParseLongPublicFiles(patterns)
+	if err != nil || slices.ContainsFunc(f.listSelected(kept), func(file api.UnreferencedFile) bool { return !file.Public }) {
+		return f.buildNarrowPatterns(nil)
+	}
+	for _, file := range f.unreferenced {
+		if file.Public && !kept.Contains(file.Path) {
+			patterns = append(patterns, api.EscapePattern(file.Path))
+		}
+	}
+	patterns = slices.Compact(slices.Sorted(slices.Values(append(patterns, f.buildReferencedPatterns()...))))
+	if _, err = video.ParsePublicFiles(patterns); err != nil && len(candidates) > 0 {
+		return f.buildNarrowPatterns(nil)
+	}
+	return append([]string{}, patterns...), err == nil
+}
+
+// encodePatterns returns the first exact result of buildNarrowPatterns, the digests of the public paths and buildStoredPatterns.
+func (f *packageFiles) encodePatterns(candidates []string) (patterns []string, isExact bool) {
+	if patterns, isValid := f.buildNarrowPatterns(candidates); isValid {
 		return patterns, true
 	}
 	pathsByPublic := map[bool][]string{}
 	for _, file := range f.listAll() {
 		pathsByPublic[file.Public] = append(pathsByPublic[file.Public], file.Path)
 	}
-	return video.BuildDigestPatterns(pathsByPublic[true], pathsByPublic[false])
+	digests, isExact := video.BuildDigestPatterns(pathsByPublic[true], pathsByPublic[false])
+	if !isExact {
+		if patterns, isExact := f.buildStoredPatterns(); isExact {
+			return patterns, true
+		}
+	}
+	return digests, isExact
 }
 
 // fileLister reads the files of each version once, however often an edit of patterns starts again.

@@ -103,7 +103,7 @@ func (e *fileEditor) publishFiles(ctx context.Context, update *api.PublicFilesUp
 		return err
 	}
 	var isExact bool
-	if current.Patterns, isExact = files.encodePatterns(); !isExact {
+	if current.Patterns, isExact = files.encodePatterns(slices.Concat(current.Patterns, update.Patterns)); !isExact {
 		return api.NewProblem(http.StatusBadRequest, "the paths of the public files of video %q would exceed the limits of a list: publish whole directories", current.Record.ID)
 	}
 	return nil
@@ -166,7 +166,7 @@ func (e *fileEditor) withdrawOtherFiles(ctx context.Context, public *video.Publi
 			}
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
 		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 && !usesDenyList {
-			version.Patterns, _ = files.encodePatterns() // Inexact patterns hide more files.
+			version.Patterns, _ = files.encodePatterns(version.Patterns) // Inexact patterns hide more files.
 		}
 	}
 	if !e.CanExtendDenyList {
