@@ -72,7 +72,7 @@ type videoArguments struct {
 
 // printAvailabilities prints the result of call for each video. It continues after one that fails.
 func (a *videoArguments) printAvailabilities(ctx context.Context, call func(context.Context, string) (*api.Availability, error)) (failures error) {
-	for _, id := range a.IDs {
+	for index, id := range a.IDs {
 		availability, err := call(ctx, id)
 		if err == nil {
 			result := struct {
@@ -85,7 +85,7 @@ func (a *videoArguments) printAvailabilities(ctx context.Context, call func(cont
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", id, err))
 		}
 		if ctx.Err() != nil || command.IsBatchError(err) {
-			break
+			return errors.Join(failures, describeRemainingIDs(ctx, a.IDs[index+1:]))
 		}
 	}
 	return failures

@@ -24,7 +24,7 @@ func processVideos[T any](ctx context.Context, connection *client.Client, select
 	var mutex sync.Mutex
 	visit := func(ctx context.Context, id string) error {
 		result, err := process(ctx, id)
-		if ctx.Err() != nil || command.IsBatchError(err) || client.HasStatus(err, http.StatusConflict) || (len(selection.IDs) == 0 && client.HasStatus(err, http.StatusNotFound)) {
+		if ctx.Err() != nil || command.IsBatchError(err) || (len(selection.IDs) == 0 && client.HasStatus(err, http.StatusNotFound)) {
 			return err
 		}
 		mutex.Lock()
@@ -70,4 +70,12 @@ func forEachStoredVideo(ctx context.Context, connection *client.Client, selectio
 		}
 		return nil
 	})
+}
+
+// describeRemainingIDs returns the error of a batch that has ended before it sent a request for ids, or nil if there are none.
+func describeRemainingIDs(ctx context.Context, ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return errors.Join(context.Cause(ctx), fmt.Errorf("stopped before %d videos, which are unchanged: %s", len(ids), strings.Join(ids, " ")))
 }

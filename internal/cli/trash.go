@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -138,8 +139,9 @@ func (c *UndeleteCommand) Run(ctx context.Context, connection *client.Client) er
 	} else if len(deletes) == 0 {
 		return errors.New("the trash has no delete that matches: see vodstore trash list")
 	}
-	firstDeletes := map[string]api.DeletedVideo{}
+	firstDeletes, versionsByID := map[string]api.DeletedVideo{}, map[string][]string{}
 	for _, deleted := range deletes {
+		versionsByID[deleted.ID] = append(versionsByID[deleted.ID], deleted.Version)
 		if first, found := firstDeletes[deleted.ID]; !found || deleted.DeletedAt.Before(first.DeletedAt) {
 			firstDeletes[deleted.ID] = deleted
 		}
@@ -150,6 +152,10 @@ func (c *UndeleteCommand) Run(ctx context.Context, connection *client.Client) er
 			return fmt.Errorf("the trash has no delete of video %q that matches", id)
 		}
 		_, err := connection.UndeleteVideo(ctx, id, firstDeletes[id].Version)
+		if later := slices.DeleteFunc(versionsByID[id], func(version string) bool { return version == firstDeletes[id].Version }); err == nil && len(later) > 0 {
+			fmt.Fprintf(os.Stderr, "warning: %s: version %s is restored, from the first selected delete, and the later versions %s stay in the trash; to restore one, delete the video and pass --from-version\n",
+				id, firstDeletes[id].Version, strings.Join(later, ", "))
+		}
 		return err
 	})
 }

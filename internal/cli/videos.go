@@ -157,7 +157,13 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) erro
 		purge, eraseErr := connection.EraseVideo(ctx, id)
 		if eraseErr != nil {
 			return fmt.Errorf("video %q is deleted, but not erased: %w", id, eraseErr)
-		} else if purge.PurgedCount > 0 {
+		}
+		switch _, lookupErr := connection.GetVideo(ctx, id); {
+		case lookupErr == nil:
+			return fmt.Errorf("video %q is not erased, because another client has undeleted or uploaded it meanwhile", id)
+		case !client.HasStatus(lookupErr, http.StatusNotFound):
+			return fmt.Errorf("video %q was deleted, but is not known to be erased: %w", id, lookupErr)
+		case purge.PurgedCount > 0:
 			return nil
 		}
 		return err
@@ -168,7 +174,9 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) erro
 func writeEachVideo(ctx context.Context, output *command.Connection, allIDs []string, action string, write func(id string) error) error {
 	const concurrency = 16
 	var failures []error
+	remainingIDs := allIDs
 	for ids := range slices.Chunk(allIDs, concurrency) {
+		remainingIDs = remainingIDs[len(ids):]
 		results := make([]error, len(ids))
 		var group sync.WaitGroup
 		for index, id := range ids {
@@ -185,7 +193,7 @@ func writeEachVideo(ctx context.Context, output *command.Connection, allIDs []st
 			break
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(errors.Join(failures...), describeRemainingIDs(ctx, remainingIDs))
 }
 
 // deleteVideo looks id up only to report a mistyped one, for which a DELETE succeeds. A DELETE also
