@@ -94,3 +94,9 @@ func (c *Client) GetSettings(ctx context.Context, id string) (settings *api.Vide
 	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: "/settings", slowResponse: true}, nil, &settings)
 	return settings, err
 }
+
+// GetSettingsIfReadable is GetSettings, but has the status 409 if the video has too few fragments to be read.
+func (c *Client) GetSettingsIfReadable(ctx context.Context, id string) (settings *api.VideoSettings, err error) {
+	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: "/settings?if_readable=true", slowResponse: true}, nil, &settings)
+	return settings, err
+}

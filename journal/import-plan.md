@@ -77,3 +77,15 @@ The worst gap was a dry run of new files: 51 s of CPU against 35 s for 30,000, b
 That let a plain import miss a takedown under another ID, if another run stored that ID meanwhile: `TestConcurrentImports` showed it with one work directory and with two.
 Only a dry run now skips the search. Every upload has it before the transfer, and again after the commit, which it undoes, because a commit can have no condition on another ID.
 The second search reads the origins again. A directory's listing stays valid for 1 ms for each origin, or 100,000 packages in one directory would each read all the others.
+
+## Origins of all titles
+
+Receipts and origins were written only where a file's name did not lead to its ID. That depends on the flags, on the source directory and on unrelated playlists, so five bugs revived takedowns.
+Now every title has an origin and an entry in the index of the receipts, both found by the S3 URL alone, up to the bucket's root.
+
+- The origin of a single file is filed under the file's own URL, so no listing grows with a flat library.
+- `entries` also names the S3 server, because two servers can have the same URL. A new field would be refused by a gateway of v0.8.0 during an upgrade.
+- A video that other flags imported may be copied while it is available without an end. After a delete, a withdrawal or a period, its files are omitted.
+- The next import with the same flags adds the origin and the index for a receipt of v0.8.0. Until then, only the guesses by name cover that video.
+
+The cost is one catalog key, one request and one index write for each title, and up to three listings for each new file. Origins never expire.

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -112,7 +111,7 @@ func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) e
 	options := client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace, OnProgress: file.RecordProgress}
 	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.Size, options)
 	if err == nil {
-		file.WarnIfChanged(os.Stderr, c.Target.ID)
+		err = file.CheckAfterCommit(record)
 	}
 	action := "added "
 	if err == nil && record.ReplacedTrack != nil {

@@ -24,3 +24,17 @@ The exit status now tells whether the file was stored. A change before the last 
 A retry after a lost response sends the last byte again although the file has changed; otherwise it would fail a committed upload. The polling and the termination of tus uploads are gone.
 
 **Test.** `TestAccess/GrowingFile`. **Cost.** A script that removes a file after its upload must know that its writer had finished, as it always had to for a change just after the response.
+
+## The exit status
+
+**Found by** the black-box check of the clients and connectors.
+
+**Symptom** Half of a growing transport stream replaced an intact video with exit status 0.
+
+**Cause** The command only warned, and a script sees only the status.
+
+**Fix** `upload` and `tracks add` fail after a change, and print the rollback command. They still undo no commit, so the shorter version is current until the next command.
+
+**Test** `TestAccess/GrowingFile`, which now expects the failure.
+
+**Cost** A file that is only touched during its upload fails the command too.

@@ -18,3 +18,17 @@ One with encrypted segments cannot be inspected, and needs a review for its firs
 **Test** `TestConcurrentImports/paused`, `TestMediaPlaylistNeedsVideoAndAudio`.
 
 **Cost** One ranged GET for each such playlist. A silent video or a podcast without a multivariant playlist needs `--complete`, or the action `import` in a plan.
+
+## A rendition with video and audio
+
+**Found by** the black-box check of the clients and connectors.
+
+**Symptom** `episode/mobile.m3u8`, with video and audio, became the episode, and the complete package later failed without `--replace`.
+
+**Cause** Any playlist with both tracks was a title.
+
+**Fix** For 24 hours, such a playlist needs a review if it would take the ID of a directory with another name. A package also replaces, without `--replace`, a video that is only its own unchanged rendition.
+
+**Test** `TestNewMediaPlaylistWithAnotherNameDoesNotTakeTheIDOfItsDirectory`, `TestImportKeepsTakedownsAndWholeVideos/grown`.
+
+**Cost** A freshly copied `film/movie.m3u8` needs `--complete`. Two such renditions without a multivariant playlist still look like two episodes; their package later supersedes them.

@@ -15,3 +15,8 @@ Fixed for videos with a [stored name](search_misses_non_latin_word.md).
 **Cost.** That of the stored name.
 
 **What failed.** Requiring the hash to confirm such a word was rejected: `Łódź` would then miss `Łódź nocą.mp4` and `Łódź Москва.mp4`, and a missing result is worse than an extra one.
+
+## Still open for videos without a name
+
+The black-box check of recorded requests showed it again with an upload that omits `source_name`. Requiring two matched ASCII letters was considered. It would stop `Lodz` from finding `Łódź at night`,
+whose ID `d-at-night-…` has only the `d` of that word, which `accents_test.go` requires. Sending `source_name`, as the commands do, avoids the guess.

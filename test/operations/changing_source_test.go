@@ -19,7 +19,7 @@ import (
 
 // The exit status tells whether a changing file was stored: a failure stores nothing, and a success stores a state that the file had.
 func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
-	t.Run("AfterCommit", f.testGrowthAfterCommitIsASuccess)
+	t.Run("AfterCommit", f.testGrowthAfterCommitIsAFailure)
 	for id, test := range map[string]struct {
 		arguments []string
 		// The file grows once the body of a request with this method has been sent.
@@ -46,18 +46,17 @@ func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 			result := f.runCommand(t, nil, append([]string{test.arguments[0], test.arguments[1], id, filepath.Join(directory, test.arguments[2])}, flags...)...)
 			require.Contains(t, result.stderr, "0.mp4 has changed")
 			stored := f.requireSuccess(t, "download", id, "-")
-			if test.method == http.MethodPost {
-				require.Equal(t, 1, result.exitCode)
+			if require.Equal(t, 1, result.exitCode); test.method == http.MethodPost {
 				require.True(t, string(generateClip(0)) == stored, "the failed upload has replaced the video")
 			} else {
-				require.Zero(t, result.exitCode, result.stderr)
+				require.Contains(t, result.stderr, "vodstore rollback "+id)
 				require.True(t, strings.Contains(stored, string(generateClip(1))), "the video lacks the content that was sent")
 			}
 		})
 	}
 }
 
-func (f *fixture) testGrowthAfterCommitIsASuccess(t *testing.T) {
+func (f *fixture) testGrowthAfterCommitIsAFailure(t *testing.T) {
 	target, err := url.Parse(f.cluster.Gateways[0])
 	require.NoError(t, err)
 	for id, isResponseLost := range map[string]bool{"grown-after-commit": false, "grown-before-retry": true} {
@@ -75,7 +74,7 @@ func (f *fixture) testGrowthAfterCommitIsASuccess(t *testing.T) {
 		proxy := httptest.NewServer(handler)
 		t.Cleanup(proxy.Close)
 		result := f.runCommand(t, nil, "upload", id, path, "--gateway="+proxy.URL, "--token="+f.cluster.Token)
-		require.Zero(t, result.exitCode, result.stderr)
+		require.Equal(t, 1, result.exitCode, result.stderr)
 		require.Contains(t, result.stderr, "0.mp4 has changed")
 		require.True(t, string(generateClip(0)) == f.requireSuccess(t, "download", id, "-"), "id=%s: the video lacks the content that was sent", id)
 	}

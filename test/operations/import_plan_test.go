@@ -32,6 +32,13 @@ func (f *importFixture) applyPlan(expectedExitCode int, expectedText, plan strin
 	return result
 }
 
+// hideOrigins returns the flags of an import that neither writes nor finds an origin.
+func (f *importFixture) hideOrigins() (flags []string) {
+	return f.startInterceptingProxy(f.t, func(request *http.Request) {
+		request.URL.Path = strings.Replace(request.URL.Path, "/v1/origins", "/v1/unknown", 1)
+	})
+}
+
 // listIDs omits the fixture's prefix.
 func (f *importFixture) listIDs() (ids []string) {
 	for record, err := range f.client.ListVideos(f.t.Context(), client.ListOptions{Prefix: f.idPrefix}) {
@@ -246,9 +253,7 @@ func testImportAddsMissingOrigins(bucket *importFixture) {
 		bucket.putEpisode("show", "variant"+name)
 		bucket.putObject("library/show/"+name+".m3u8", []byte(formatMultivariantOf("variant"+name)))
 	}
-	bucket.runImport(0, "2 uploaded", bucket.startInterceptingProxy(bucket.t, func(request *http.Request) {
-		request.URL.Path = strings.Replace(request.URL.Path, "/v1/origins", "/v1/unknown", 1) // as on a gateway of v0.7.0
-	})...)
+	bucket.runImport(0, "2 uploaded", bucket.hideOrigins()...)
 	bucket.requireSuccess(bucket.t, "delete", "upgraded-show-ep1")
 	bucket.runImport(0, "1 already stored, 0 failed; 1 omitted")
 	bucket.requireSuccess(bucket.t, "delete", "upgraded-show-ep2")

@@ -14,11 +14,12 @@ func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	formatMaster := func(variants ...string) []byte { return []byte(formatMultivariantOf(variants...)) }
-	// requireOmission also imports without the receipts, when only a name relates the title to deletedID.
+	// requireOmission also imports without the receipts, and then without the origins, when only a name relates the title to deletedID.
 	requireOmission := func(bucket *importFixture, deletedID string, flags ...string) {
 		require.Contains(bucket.t, bucket.runImport(0, "0 uploaded", flags...).stderr, "1 omitted")
 		bucket.workDirectory = bucket.t.TempDir()
-		stderr := bucket.runImport(1, "0 uploaded", flags...).stderr
+		require.Contains(bucket.t, bucket.runImport(0, "0 uploaded", flags...).stderr, "1 omitted")
+		stderr := bucket.runImport(1, "0 uploaded", append(bucket.hideOrigins(), flags...)...).stderr
 		require.Contains(bucket.t, stderr, "1 failed")
 		require.Contains(bucket.t, stderr, strconv.Quote(deletedID))
 	}

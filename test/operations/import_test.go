@@ -40,12 +40,13 @@ type importFixture struct {
 	t                                 *testing.T
 	endpoint, idPrefix, workDirectory string
 	downloadCount                     atomic.Int32
+	clock                             gofakes3.TimeSourceAdvancer
 }
 
 // startBucket serves objects whose LastModified precedes every upload. intercept may replace the writer, or return nil after responding.
 func (f *fixture) startBucket(t *testing.T, idPrefix string, intercept func(http.ResponseWriter, *http.Request) http.ResponseWriter) *importFixture {
-	bucket := &importFixture{fixture: f, t: t, idPrefix: idPrefix, workDirectory: t.TempDir()}
-	handler := gofakes3.New(s3mem.New(s3mem.WithTimeSource(gofakes3.FixedTimeSource(time.Unix(1e9, 0)))), gofakes3.WithAutoBucket(true)).Server()
+	bucket := &importFixture{fixture: f, t: t, idPrefix: idPrefix, workDirectory: t.TempDir(), clock: gofakes3.FixedTimeSource(time.Unix(1e9, 0))}
+	handler := gofakes3.New(s3mem.New(s3mem.WithTimeSource(bucket.clock)), gofakes3.WithAutoBucket(true)).Server()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet && path.Base(request.URL.Path) != "media" {
 			bucket.downloadCount.Add(1)

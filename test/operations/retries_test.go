@@ -90,6 +90,7 @@ func TestRetriedWritesTakeEffectOnce(t *testing.T) {
 			}
 		}
 	})
+	t.Run("Warnings", f.testRepeatedUploadHasSameWarnings)
 	t.Run("Purge", func(t *testing.T) {
 		_, second := uploadVersion(t, "purge"), uploadVersion(t, "purge")
 		purge, err := f.newInterruptedClient(t, http.MethodDelete, func() { later = uploadVersion(t, "purge") }).PurgeVersions(ctx, "purge", client.Precondition{})

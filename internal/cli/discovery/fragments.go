@@ -83,7 +83,7 @@ func findRenditions(presentations []*presentation, t *tree) map[*presentation]er
 		}
 		stem := TrimExtension(t.directory + p.entries[0].path)
 		name := path.Base(stem)
-		if isGenericName(name) && !renditionPattern.MatchString(name) {
+		if IsGenericName(name) && !renditionPattern.MatchString(name) {
 			name = path.Base(path.Dir(stem))
 		}
 		// An old title with one of the other names is more likely complete than the remainder of a crashed writer.

@@ -69,6 +69,7 @@ func (w *walker) resolveRows(name string, members []Member, err error) {
 			continue
 		}
 		if title := w.Mapping.resolveRow(row, members, err); title != nil {
+			w.setOverwriteCheck(title)
 			w.VisitTitle(title)
 		}
 	}

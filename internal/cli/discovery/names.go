@@ -16,7 +16,8 @@ var (
 	audioExtensions = []string{".m4a", ".mka"}
 	// videoExtensions includes formats that the server refuses, so that their files fail with advice
 	// instead of being left out.
-	videoExtensions = append(strings.Fields(".mp4 .m4v .mov .mkv .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp .3g2 .m2t .f4v .asf .vob .ismv"), audioExtensions...)
+	videoExtensions   = append(strings.Fields(".mp4 .m4v .mov .mkv .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp .3g2 .m2t .f4v .asf .vob .ismv"), audioExtensions...)
+	segmentExtensions = strings.Fields(".m4s .cmfv .cmfa .aac .mp3 .ac3 .ec3")
 	// otherExtensions mark files that are no videos, whatever their content: sidecar files, segments and partial copies.
 	otherExtensions = strings.Fields(`.jpg .jpeg .png .webp .gif .avif .heic .bif .svg .srt .vtt .webvtt .ass .ssa .ttml .dfxp .scc .sub .idx
 		.txt .md .json .xml .yaml .yml .csv .tsv .nfo .html .css .js .pdf .log .md5 .sha256 .key .zip .gz .tar .mp3 .aac .wav .flac
@@ -45,7 +46,8 @@ func needsProbe(file File) bool {
 	return file.Size > 0 && !HasVideoExtension(file.Name) && !IsPlaylist(file.Name) && !hasExtension(file.Name, otherExtensions...)
 }
 
-func isGenericName(name string) bool {
+// IsGenericName reports whether the last element of name, such as master or hls, does not tell titles apart.
+func IsGenericName(name string) bool {
 	return slices.Contains(genericNames, strings.ToLower(path.Base(name)))
 }
 

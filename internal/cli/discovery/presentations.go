@@ -96,9 +96,9 @@ func nameEntries(entries []*document, treeName string) map[*document]string {
 	for _, entry := range entries {
 		directory, stem := path.Split(TrimExtension(entry.path))
 		names[entry], byDirectory[directory] = directory+stem, append(byDirectory[directory], entry)
-		if isGenericName(stem) && isGenericName(directory) {
+		if IsGenericName(stem) && IsGenericName(directory) {
 			names[entry] = getDirectory(strings.TrimSuffix(directory, "/"))
-		} else if isGenericName(stem) || stem == path.Base(treeName+directory) {
+		} else if IsGenericName(stem) || stem == path.Base(treeName+directory) {
 			names[entry] = directory
 		}
 	}

@@ -36,6 +36,8 @@ func (w *walker) checkTracks(ctx context.Context, t *tree, p *presentation, pres
 		defect = "has no video"
 	case !slices.Contains(kinds, track.Audio):
 		defect = "has no audio"
+	case !p.isGeneric && isDirectoryName(p.name) && isRecent(t.files[entry.path]):
+		defect = "is new, and would get the ID of its directory although it has another name"
 	default:
 		return nil
 	}

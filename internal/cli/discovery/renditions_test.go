@@ -41,10 +41,17 @@ func TestMediaPlaylistNeedsVideoAndAudio(t *testing.T) {
 		"init segment":      {mapTag, "x", false, false},
 		"encrypted":         {keyTag, "x", false, true},
 	} {
-		source := memorySource{"ep/english.m3u8": strings.Replace(formatMedia("0.m4s"), "#EXTINF", test.tag+"#EXTINF", 1), "ep/0.m4s": test.segment, "ep/header": audioInit}
+		source := memorySource{"ep/index.m3u8": strings.Replace(formatMedia("0.m4s"), "#EXTINF", test.tag+"#EXTINF", 1), "ep/0.m4s": test.segment, "ep/header": audioInit}
 		for age, isTitle := range map[time.Duration]bool{time.Hour: test.isNewTitle, 1000 * time.Hour: test.isAgedTitle} {
 			names := listAcceptedNames(t, source, age, Options{RequiresBothTracks: true})
 			require.Equal(t, isTitle, slices.Contains(names, "ep/"), "%s, age %s", name, age)
 		}
 	}
+}
+
+func TestNewMediaPlaylistWithAnotherNameDoesNotTakeTheIDOfItsDirectory(t *testing.T) {
+	const h264, aac = 0x1b, 0x0f
+	source := memorySource{"ep/mobile.m3u8": formatMedia("0.m4s"), "ep/0.m4s": formatProgram(h264, aac)}
+	require.Empty(t, listAcceptedNames(t, source, time.Hour, Options{RequiresBothTracks: true}))
+	require.Equal(t, []string{"ep/"}, listAcceptedNames(t, source, 1000*time.Hour, Options{RequiresBothTracks: true}))
 }

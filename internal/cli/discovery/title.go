@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -52,6 +53,8 @@ type Title struct {
 	ShardKey string
 	// CheckComplete, unless nil, fails with ErrMayBeIncomplete if the title looks like a part of a package. It may read from the source.
 	CheckComplete func(context.Context) error
+	// CheckOverwrite, unless nil, fails with ErrMayBeMixed if a writer may be replacing the files that were imported at importedAt.
+	CheckOverwrite func(ctx context.Context, importedAt time.Time, wasImported func(name string) bool) error
 	// Err is the reason why the title cannot be uploaded. ID is empty if a directory could not be listed.
 	Err error
 }
@@ -79,6 +82,24 @@ func (t *Title) ComputeFingerprint() string {
 	}
 	return fmt.Sprintf("%x-%d", digest.Sum(nil), modifiedAt.Unix())
 }
+
+// Fingerprint is the parts of a result of ComputeFingerprint.
+type Fingerprint struct {
+	// Digest covers the names and the content.
+	Digest string
+	// ModifiedAt is that of the newest member, in whole seconds.
+	ModifiedAt time.Time
+}
+
+// ParseFingerprint takes a result of ComputeFingerprint.
+func ParseFingerprint(text string) Fingerprint {
+	digest, suffix, _ := strings.Cut(text, "-")
+	seconds, _ := strconv.ParseInt(suffix, 10, 64) // With 0, every file counts as later.
+	return Fingerprint{digest, time.Unix(seconds, 0)}
+}
+
+// IsLaterThan compares whole seconds, like a Fingerprint.
+func (f File) IsLaterThan(moment time.Time) bool { return f.ModifiedAt.Unix() > moment.Unix() }
 
 // ListOtherNames returns the names of the members that are neither Name nor below it.
 func (t *Title) ListOtherNames() (names []string) {

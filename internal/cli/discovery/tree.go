@@ -217,6 +217,7 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 			}
 			return w.checkQuiescent(ctx, title, t)
 		})
+		w.setOverwriteCheck(title)
 		w.VisitTitle(title)
 	}
 }

@@ -240,7 +240,11 @@ func (w *walker) visitIfVideo(ctx context.Context, file File, series seriesSet, 
 }
 
 func (w *walker) setCompletenessCheck(title *Title, check func(context.Context) error) {
-	if !w.AcceptsAnyFile && !slices.ContainsFunc(title.Members, func(member Member) bool { return w.Complete != nil && w.Complete.Contains(member.Name) }) {
+	if !w.AcceptsAnyFile && !w.isMarkedComplete(title) {
 		title.CheckComplete = check
 	}
+}
+
+func (w *walker) isMarkedComplete(title *Title) bool {
+	return w.Complete != nil && slices.ContainsFunc(title.Members, func(member Member) bool { return w.Complete.Contains(member.Name) })
 }

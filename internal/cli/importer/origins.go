@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"net/http"
 	"path"
 	"slices"
@@ -18,8 +19,11 @@ import (
 // maxOriginBytes keeps an origin within the gateway's limit. Only segments without numbers exceed it.
 const maxOriginBytes = 12 << 10
 
-// idDeriver lists the IDs of the videos that may contain a file, by its name alone. The files that
-// it misses are in an origin and in the index of the receipts.
+// singleFileName is the file of an origin whose Directory is the URL of that file with a slash. So no listing grows with a flat library.
+const singleFileName = "."
+
+// idDeriver lists the IDs of the videos that may contain a file, by its name alone. It finds
+// those that an earlier release has imported without an origin or an index of its receipt.
 type idDeriver struct {
 	prefix, rootName string
 	keepsExtension   bool
@@ -85,31 +89,23 @@ func (t *titleImport) newIDDeriver() idDeriver {
 	return idDeriver{t.entry.Prefix, path.Base(t.entry.Source), keepsExtension}
 }
 
-// indexMembers lets later plans find the title's receipt from each file. A mapped title is explicit, and needs no index.
+// indexMembers lets later imports find the title's receipt from each file, whatever IDs they derive.
 func (t *titleImport) indexMembers() error {
-	if t.entry.SourceName == "" || t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint {
+	if t.previous != nil && t.previous.HasOrigin && t.previous.Fingerprint == t.receipt.Fingerprint {
 		return nil
 	}
-	deriver, names := t.newIDDeriver(), t.title.ListOtherNames()
-	var urls []string
-	if t.receipt.IsRenamed {
-		urls, names = []string{t.receipt.SourceURL}, nil
-		for _, member := range t.title.Members {
-			names = append(names, member.Name)
-		}
-	}
-	for _, name := range names {
-		if canBecomeTitle(name) && !slices.Contains(deriver.listAllIDs(name), t.title.ID) {
+	urls := []string{t.receipt.SourceURL}
+	for _, name := range t.title.ListOtherNames() {
+		if canBecomeTitle(name) {
 			urls = append(urls, t.entry.Source+name)
 		}
 	}
 	return t.workspace.receipts.PutMembers(t.title.ID, urls)
 }
 
-// putOrigin does the same for plans without the work directory. A directory with a generic playlist needs none: it keeps its ID, which follows from each file's name.
+// putOrigin does the same for imports without the work directory.
 func (t *titleImport) putOrigin(ctx context.Context) error {
-	isGeneric := slices.Contains(t.receipt.EntryURLs, t.receipt.SourceURL)
-	if t.receipt.HasOrigin || t.receipt.IsRenamed || len(t.receipt.EntryURLs) == 0 || isGeneric && t.title.ListOtherNames() == nil {
+	if t.receipt.HasOrigin {
 		return nil
 	}
 	err := t.retryWhileBusy(ctx, t.title.ID, func() error { return t.client.PutOrigin(ctx, t.newOrigin()) })
@@ -119,11 +115,41 @@ func (t *titleImport) putOrigin(ctx context.Context) error {
 	return err
 }
 
+// formatRenameTag returns the element of api.Origin.Entries which states that a plan replaced the ID derived with prefix.
+func formatRenameTag(prefix string) string { return "renamed://" + prefix }
+
+// listParentURLs yields the directories that contain an s3:// URL, from the nearest to the bucket.
+func listParentURLs(url string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for directory := range discovery.ListAncestors(strings.TrimPrefix(url, "s3://")) {
+			if directory == "" || !yield("s3://"+directory) {
+				return
+			}
+		}
+	}
+}
+
+// isOriginEntry is checkpoint.Receipt.IsEntry for a file of origin.
+func isOriginEntry(origin *api.Origin, name string) bool {
+	if !slices.ContainsFunc(origin.Files, discovery.IsPlaylist) {
+		return true
+	}
+	isMapped := !slices.ContainsFunc(origin.Entries, func(entry string) bool { return !strings.Contains(entry, "://") })
+	return discovery.IsPlaylist(name) && (isMapped || slices.Contains(origin.Entries, discovery.TrimExtension(name)))
+}
+
 // lacksOrigins recognizes a gateway of v0.7.0.
 func lacksOrigins(err error) bool { return client.HasStatus(err, http.StatusNotFound) }
 
 func (t *titleImport) newOrigin() api.Origin {
-	origin := api.Origin{ID: t.title.ID}
+	origin := api.Origin{ID: t.title.ID, Entries: []string{t.receipt.Endpoint}}
+	if t.receipt.IsRenamed {
+		origin.Entries = append(origin.Entries, formatRenameTag(t.receipt.Prefix))
+	}
+	if file := t.title.Members[0]; file.Path == "" {
+		origin.Directory, origin.Files = t.entry.Source+file.Name+"/", []string{singleFileName}
+		return origin
+	}
 	var directory string
 	for directory = range discovery.ListAncestors(t.title.Name) {
 		if !slices.ContainsFunc(t.title.Members, func(member discovery.Member) bool { return !strings.HasPrefix(member.Name, directory) }) {
@@ -143,8 +169,12 @@ func (t *titleImport) newOrigin() api.Origin {
 			addName(&origin.Entries, name)
 		}
 	}
-	for _, group := range groupMembers(t.title.Members, 1) {
-		if isTracked(group.name) {
+	maxSeparateCount := maxUnsegmentedFileCount
+	if len(t.receipt.PlaylistURLs) > 0 {
+		maxSeparateCount = 1
+	}
+	for _, group := range groupMembers(t.title.Members, maxSeparateCount) {
+		if isTracked(group.name) || len(t.receipt.PlaylistURLs) == 0 && discovery.MayBeTitle(group.members[0].File) {
 			addName(&origin.Files, strings.TrimPrefix(group.name, directory))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -43,6 +44,7 @@ type videoState struct {
 
 // originIndex has the origins of one directory.
 type originIndex struct {
+	// byID omits the imports with another source, --prefix, --keep-extension or --mapping.
 	byID   map[string]*api.Origin
 	byFile map[string][]*api.Origin
 	// validUntil follows the request by originLifetime for each origin.
@@ -80,20 +82,32 @@ func (f *ownerFinder) getState(ctx context.Context, id string) (videoState, erro
 	})
 }
 
-// getOrigins omits the imports of the same files with another --prefix or source.
-func (f *ownerFinder) getOrigins(ctx context.Context, directory string) (originIndex, error) {
-	key := fmt.Sprintf("%q %q %v", f.source, directory, f.idDeriver)
+// isOwnOrigin reports whether an import with the present flags has written origin.
+func (f *ownerFinder) isOwnOrigin(origin *api.Origin) bool {
+	if slices.Contains(origin.Entries, formatRenameTag(f.prefix)) && slices.Contains(origin.Entries, f.formatEndpoint()) {
+		return true
+	}
+	return slices.ContainsFunc(origin.Files, func(name string) bool {
+		relativeName, isInSource := strings.CutPrefix(strings.TrimSuffix(origin.Directory+name, "/"+singleFileName), f.source)
+		return isInSource && (discovery.IsPlaylist(name) || isOriginEntry(origin, name)) && f.isDerivedID(origin.ID, relativeName)
+	})
+}
+
+// getOrigins takes the URL of a directory. It omits the imports from another server that also had other flags.
+func (f *ownerFinder) getOrigins(ctx context.Context, url string) (originIndex, error) {
+	key := fmt.Sprintf("%q %q %v", f.source, url, f.idDeriver)
 	load := func() (originIndex, error) {
-		url, requestedAt := f.source+directory, time.Now()
+		requestedAt := time.Now()
 		origins, err := fetchWhileBusy(ctx, f.importer, url, func() ([]api.Origin, error) { return f.client.ListOrigins(ctx, url) })
 		index := originIndex{map[string]*api.Origin{}, map[string][]*api.Origin{}, requestedAt.Add(time.Duration(len(origins)) * originLifetime)}
 		for _, origin := range origins {
-			isPlaylistOfID := func(name string) bool { return discovery.IsPlaylist(name) && f.isDerivedID(origin.ID, directory+name) }
-			if slices.ContainsFunc(origin.Files, isPlaylistOfID) {
+			if f.isOwnOrigin(&origin) {
 				index.byID[origin.ID] = &origin
-				for _, name := range origin.Files {
-					index.byFile[name] = append(index.byFile[name], &origin)
-				}
+			} else if !slices.Contains(origin.Entries, f.formatEndpoint()) {
+				continue
+			}
+			for _, name := range origin.Files {
+				index.byFile[name] = append(index.byFile[name], &origin)
 			}
 		}
 		if lacksOrigins(err) {
@@ -116,7 +130,7 @@ func (f *ownerFinder) wasImported(ctx context.Context, entry *importplan.Entry) 
 		return found, err
 	}
 	for directory := range discovery.ListAncestors(entry.Name) {
-		index, err := f.getOrigins(ctx, directory)
+		index, err := f.getOrigins(ctx, f.source+directory)
 		if origin := index.byID[entry.ID]; origin != nil || err != nil {
 			return err == nil && slices.ContainsFunc(origin.Entries, func(name string) bool { return slices.Contains(entry.EntryNames, directory+name) }), err
 		}
@@ -160,7 +174,7 @@ type owner struct {
 	isEntry bool
 	// isCertain is false if the video has only a series with the file's name, and isGuess if only its ID suggests it.
 	isCertain, isGuess bool
-	// isForeign marks an import with another source, --prefix or --keep-extension, which is a copy by intent.
+	// isForeign marks an import with another source, --prefix, --keep-extension or --mapping. A copy of it is intended, unless it was taken down.
 	isForeign bool
 }
 
@@ -169,12 +183,14 @@ type ownerSearch struct {
 	*ownerFinder
 	entry         *importplan.Entry
 	playlistCount int
+	fingerprint   string
 }
 
 // checkTitle refuses a title, or sets entry.Supersedes, if a file that previous lacks is in another video. A package becomes several
 // titles when its playlists leave the bucket, and titles become one when a playlist refers to them.
 func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, title *discovery.Title, previous *checkpoint.Receipt) (result *refusal, _ error) {
-	search := &ownerSearch{ownerFinder: f, entry: entry, playlistCount: len(f.newReceipt(entry).PlaylistURLs)}
+	expected := f.newReceipt(entry)
+	search := &ownerSearch{ownerFinder: f, entry: entry, playlistCount: len(expected.PlaylistURLs), fingerprint: expected.Fingerprint}
 	entry.Supersedes = map[string]string{}
 	members := slices.DeleteFunc(slices.Clone(title.Members), func(member discovery.Member) bool {
 		isRelevant := discovery.MayBeTitle(member.File) || previous == nil && isTracked(member.Name)
@@ -257,25 +273,61 @@ func newOmission(member discovery.Member, id, takedown string) *refusal {
 	return &refusal{importplan.Omit, fmt.Sprintf("%q is a file of video %q, which was %s; to store it, set its action to reimport in a plan", member.Name, id, takedown)}
 }
 
-// describeTakedown returns "" unless the video was deleted or changed after its import.
+// describeTakedown returns "" unless the video was deleted, changed or restricted after its import.
 func (o *owner) describeTakedown(state videoState) string {
 	switch {
 	case state.video == nil && (state.wasDeleted || len(o.receipts) > 0):
 		return "deleted"
 	case state.video != nil && len(o.receipts) > 0 && !slices.ContainsFunc(o.receipts, func(r checkpoint.Receipt) bool { return r.SHA256 == state.video.SHA256 }):
 		return "changed"
+	case state.video != nil:
+		return describeRestriction(state.video)
 	}
 	return ""
 }
 
 // listOwners prefers receipts to origins, and origins to guesses.
-func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) (owners []owner, _ error) {
+func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) ([]owner, error) {
 	url, isKnown := s.entry.Source+member.Name, map[string]bool{}
-	indexedIDs, err := s.listIndexedIDs(url)
+	owners, err := s.listReceiptOwners(member, isKnown)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range slices.Concat(s.listAllIDs(member.Name), indexedIDs) {
+	directories, guesses := slices.Collect(listParentURLs(url)), s.guessOwners(member)
+	if !discovery.IsPlaylist(url) && discovery.MayBeTitle(member.File) {
+		directories = append(directories, url+"/")
+	}
+	for _, directory := range directories {
+		index, err := s.getOrigins(ctx, directory)
+		if err != nil {
+			return nil, err
+		}
+		name, isBelow := strings.CutPrefix(url, directory)
+		if !isBelow {
+			name = singleFileName
+		}
+		for position, origin := range slices.Concat(index.byFile[name], index.byFile[discovery.FormatSeriesName(name)]) {
+			if !isKnown[origin.ID] {
+				isKnown[origin.ID] = true
+				owners = append(owners, owner{id: origin.ID, isEntry: isOriginEntry(origin, name), isCertain: position < len(index.byFile[name]), isForeign: index.byID[origin.ID] == nil})
+			}
+		}
+		guesses = slices.DeleteFunc(guesses, func(guess owner) bool { return index.byID[guess.id] != nil })
+	}
+	return append(owners, slices.DeleteFunc(guesses, func(guess owner) bool { return isKnown[guess.id] || guess.id == s.entry.ID })...), nil
+}
+
+// listReceiptOwners sets isKnown for each ID whose receipts tell whether it has member.
+func (s *ownerSearch) listReceiptOwners(member discovery.Member, isKnown map[string]bool) (owners []owner, _ error) {
+	url, ids := s.entry.Source+member.Name, s.listAllIDs(member.Name)
+	for _, indexedURL := range slices.AppendSeq([]string{url}, listParentURLs(url)) {
+		indexedIDs, err := s.listIndexedIDs(indexedURL)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, indexedIDs...)
+	}
+	for _, id := range ids {
 		list, err := s.listReceipts(id)
 		if err != nil {
 			return nil, err
@@ -286,26 +338,14 @@ func (s *ownerSearch) listOwners(ctx context.Context, member discovery.Member) (
 		if index >= 0 {
 			receipt := list[index]
 			isOwn := receipt.IsRenamed && receipt.Prefix == s.prefix || s.isDerivedID(id, strings.TrimPrefix(receipt.SourceURL, s.entry.Source))
-			owners = append(owners, owner{id: id, receipts: list, isEntry: receipt.IsEntry(url), isCertain: true, isForeign: !isOwn})
+			isOtherServer := receipt.Endpoint != "" && receipt.Endpoint != s.formatEndpoint() && receipt.Fingerprint != s.fingerprint
+			if isOwn || !isOtherServer {
+				owners = append(owners, owner{id: id, receipts: list, isEntry: receipt.IsEntry(url), isCertain: true, isForeign: !isOwn})
+			}
 		}
 		isKnown[id] = index >= 0 || canBecomeTitle(member.Name) && slices.ContainsFunc(list, func(r checkpoint.Receipt) bool { return r.Endpoint != "" })
 	}
-	guesses := s.guessOwners(member)
-	for directory := range discovery.ListAncestors(member.Name) {
-		index, err := s.getOrigins(ctx, directory)
-		if err != nil {
-			return nil, err
-		}
-		name := strings.TrimPrefix(member.Name, directory)
-		for position, origin := range slices.Concat(index.byFile[name], index.byFile[discovery.FormatSeriesName(name)]) {
-			if !isKnown[origin.ID] {
-				isEntry := discovery.IsPlaylist(name) && slices.Contains(origin.Entries, discovery.TrimExtension(name))
-				owners, isKnown[origin.ID] = append(owners, owner{id: origin.ID, isEntry: isEntry, isCertain: position < len(index.byFile[name])}), true
-			}
-		}
-		guesses = slices.DeleteFunc(guesses, func(guess owner) bool { return index.byID[guess.id] != nil })
-	}
-	return append(owners, slices.DeleteFunc(guesses, func(guess owner) bool { return isKnown[guess.id] || guess.id == s.entry.ID })...), nil
+	return owners, nil
 }
 
 // guessOwners returns the videos that have no origin even if they contain the file. Each costs a lookup.
@@ -319,6 +359,9 @@ func (s *ownerSearch) guessOwners(member discovery.Member) (owners []owner) {
 	case s.playlistCount == 1 && isPlaylist: // It may be a variant, also of a package that v0.7.0 imported.
 		directoryIDs = append(directoryIDs, s.listPrefixPlaylistIDs(member.Name)...)
 	case isPlaylist:
+		if len(directoryIDs) > 1 && discovery.IsGenericName(path.Dir(member.Name)) { // film/hls/master.m3u8 may have been stored as film.
+			owners = append(owners, owner{id: directoryIDs[1], isGuess: true})
+		}
 		return append(owners, owner{id: directoryIDs[0], isEntry: isBelow, isGuess: true})
 	case s.playlistCount > 0:
 		return owners

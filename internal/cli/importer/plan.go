@@ -22,6 +22,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+const completionAdvice = "run the command again later, or, if it is complete, pass --complete with its name or set its action in a plan to import"
+
 // PlanFlags decide the content of a plan.
 type PlanFlags struct {
 	Source        string   `arg:"" help:"s3://BUCKET/PREFIX, where PREFIX is a directory."`
@@ -30,7 +32,7 @@ type PlanFlags struct {
 	Parts         bool     `xor:"parts" help:"Combine the renditions, audio files, subtitles and images of each directory in one title."`
 	Mapping       string   `xor:"prefix,extension,parts" type:"existingfile" placeholder:"FILE" help:"Import only what this CSV or TSV file lists in the columns key, id and optionally part."`
 	Exclude       []string `sep:"none" placeholder:"PATTERN" help:"Keys or directories to ignore, relative to the source. Repeatable."`
-	Complete      []string `sep:"none" placeholder:"PATTERN" help:"Keys or directories whose titles are complete, although they look like renditions or segments. Repeatable."`
+	Complete      []string `sep:"none" placeholder:"PATTERN" help:"Keys or directories whose titles are complete, although they look like renditions or segments, or partly overwritten. Repeatable."`
 	Public        []string `sep:"none" placeholder:"PATTERN" help:"Unreferenced files of packages that viewers may fetch. Repeatable."`
 	Reimport      bool     `help:"Disregard earlier imports: store videos again that were deleted since, and with --replace those that were changed."`
 }
@@ -166,6 +168,9 @@ func (p *planner) addTitle(ctx context.Context, title *discovery.Title) error {
 	if err == nil && p.Mapping == "" {
 		err = p.planTitle(ctx, entry, title)
 	}
+	if err == nil && entry.Action.IsStoring() && title.CheckOverwrite != nil {
+		err = p.planReplacement(ctx, entry, title)
+	}
 	if err != nil && (ctx.Err() != nil || command.IsBatchError(err)) {
 		return err
 	} else if err != nil {
@@ -196,7 +201,7 @@ func (p *planner) planTitle(ctx context.Context, entry *importplan.Entry, title 
 	}
 	if refused == nil && previous == nil && title.CheckComplete != nil {
 		if err := title.CheckComplete(ctx); errors.Is(err, discovery.ErrMayBeIncomplete) {
-			refused = newReview("%s: run the command again later, or, if it is complete, pass --complete with its name or set its action in a plan to import", err)
+			refused = newReview("%s: %s", err, completionAdvice)
 		} else if err != nil {
 			return err
 		}
@@ -211,6 +216,34 @@ func (p *planner) planTitle(ctx context.Context, entry *importplan.Entry, title 
 	}
 	entry.Action, entry.Reason = refused.action, refused.reason
 	return nil
+}
+
+// planReplacement asks for a review of a title whose video exists, if a writer may have overwritten only some of its files.
+func (p *planner) planReplacement(ctx context.Context, entry *importplan.Entry, title *discovery.Title) error {
+	list, err := p.owners.listReceipts(entry.ID)
+	previous, _ := findReceipts(list, p.newReceipt(entry))
+	if err != nil || previous == nil && !p.Reimport {
+		return err
+	}
+	var earlier discovery.Fingerprint
+	if previous != nil {
+		earlier = discovery.ParseFingerprint(previous.Fingerprint)
+	}
+	if earlier.Digest == discovery.ParseFingerprint(title.ComputeFingerprint()).Digest {
+		return nil
+	}
+	state, err := p.owners.getState(ctx, entry.ID)
+	if err != nil || state.video == nil {
+		return err
+	} else if previous == nil {
+		earlier.ModifiedAt = state.video.CreatedAt
+	}
+	err = title.CheckOverwrite(ctx, earlier.ModifiedAt, func(name string) bool { return previous == nil || previous.Contains(entry.Source+name) })
+	if errors.Is(err, discovery.ErrMayBeMixed) {
+		entry.Action, entry.Reason = importplan.Review, fmt.Sprintf("%s: %s", err, completionAdvice)
+		return nil
+	}
+	return err
 }
 
 // printPlan fails after its output if the plan lacks a directory, but not for a title that needs a review.

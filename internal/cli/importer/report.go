@@ -16,7 +16,7 @@ type importStatus string
 const (
 	statusUploaded   importStatus = "uploaded"
 	statusSkipped    importStatus = "skipped"    // The video has the title's content.
-	statusOmitted    importStatus = "omitted"    // The video was deleted or changed after its import.
+	statusOmitted    importStatus = "omitted"    // The video, or one with its files, was taken down or changed after its import.
 	statusFailed     importStatus = "failed"     // The title, or a directory's listing, has failed.
 	statusIncluded   importStatus = "included"   // The key belongs to the title of the same ID.
 	statusSuperseded importStatus = "superseded" // The video with this ID is a part of the title.

@@ -13,10 +13,21 @@ import (
 	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
-// checkOwners returns why the title is omitted, if it has files of a video that was imported and taken down after the plan
-// was derived. committed is nil before the upload.
+// describeRestriction returns "" if record is available now and stays so.
+func describeRestriction(record *api.Video) string {
+	switch availability := record.Availability; {
+	case availability == nil || availability.State == api.StateAvailable && availability.Until.IsZero():
+		return ""
+	case availability.State == api.StateWithdrawn:
+		return "withdrawn"
+	}
+	return "limited to a period"
+}
+
+// checkOwners returns why the title is omitted, if it has files of a video that was taken down: after the plan was derived
+// or, for a mapped title, at any time. committed is nil before the upload.
 func (t *titleImport) checkOwners(ctx context.Context, committed *api.Video) (reason string, _ error) {
-	if t.DryRun && !t.isPlanSaved || t.isReimport || t.entry.SourceName == "" || t.stored != nil && t.previous == nil {
+	if isMapped := t.entry.SourceName == ""; t.DryRun && !t.isPlanSaved && !isMapped || t.isReimport || t.stored != nil && t.previous == nil {
 		return "", nil
 	}
 	entry, finder := *t.entry, newOwnerFinder(t.importer, t.entry.Source, t.newIDDeriver())
@@ -42,6 +53,8 @@ func (t *titleImport) checkSuperseded(ctx context.Context) (reason string, _ err
 			return fmt.Sprintf("it has the files of video %q, which was deleted or changed; to store it, set its action to reimport in a plan", id), nil
 		case err != nil:
 			return "", err
+		case describeRestriction(record) != "":
+			return fmt.Sprintf("it has the files of video %q, which was %s; to store it, set its action to reimport in a plan", id, describeRestriction(record)), nil
 		case len(t.entry.Public) == 0:
 			continue
 		}

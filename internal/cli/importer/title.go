@@ -44,10 +44,12 @@ type titleImport struct {
 	others []checkpoint.Receipt
 }
 
+func (i *importer) formatEndpoint() string { return i.S3.Endpoint.Scheme + "://" + i.S3.Endpoint.Host }
+
 // newReceipt describes the import of entry, without the SHA256.
 func (i *importer) newReceipt(entry *importplan.Entry) checkpoint.Receipt {
 	receipt := checkpoint.Receipt{
-		SourceURL: entry.Source + entry.Name, Endpoint: i.S3.Endpoint.Scheme + "://" + i.S3.Endpoint.Host,
+		SourceURL: entry.Source + entry.Name, Endpoint: i.formatEndpoint(), EntryPath: entry.EntryPath,
 		Fingerprint: entry.GetTitle().ComputeFingerprint(), PublicPatterns: fmt.Sprintf("%q", entry.Public),
 	}
 	for _, name := range entry.EntryNames {
@@ -55,6 +57,7 @@ func (i *importer) newReceipt(entry *importplan.Entry) checkpoint.Receipt {
 	}
 	for _, file := range entry.Files {
 		if discovery.IsPlaylist(file.Name) {
+			receipt.IsPackage = true
 			receipt.PlaylistURLs = append(receipt.PlaylistURLs, entry.Source+discovery.TrimExtension(file.Name))
 		}
 		if canBecomeTitle(file.Name) && (len(entry.Files) > 1 || file.Name != entry.Name) {
@@ -82,15 +85,26 @@ func (i *importer) importTitle(ctx context.Context, flags applyFlags, entry *imp
 	if previous != nil && t.receipt.EntryURLs == nil {
 		t.receipt.EntryURLs = previous.EntryURLs
 	}
+	if t.stored != nil && previous != nil && previous.SHA256 == "" { // It records only a delete, which no longer applies.
+		previous = nil
+	}
 	if !t.isReimport {
 		t.previous, t.others = previous, others
+	}
+	if t.previous != nil && entry.EntryPath == "" && slices.ContainsFunc(entry.Files, func(file importplan.File) bool { return file.Path == t.previous.EntryPath }) {
+		entry.EntryPath, t.receipt.EntryPath = t.previous.EntryPath, t.previous.EntryPath // A later import keeps what a plan has selected.
 	}
 	switch {
 	case t.stored == nil && (t.previous != nil || slices.ContainsFunc(t.others, t.receipt.HasSameKey) || t.isDeletion(lookupErr)):
 		return t.keepDeletion(ctx)
-	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
-		t.receipt.HasOrigin = t.previous.HasOrigin
-		return t.keepVideo(ctx, t.previous.SHA256)
+	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint && t.previous.EntryPath == entry.EntryPath:
+		if t.receipt.HasOrigin = t.previous.HasOrigin; t.previous.SHA256 != t.stored.SHA256 {
+			return t.keepVideo(ctx, t.previous.SHA256)
+		} else if defect, err := t.findDefect(ctx, nil); err != nil {
+			return result, err
+		} else if defect == "" {
+			return t.keepVideo(ctx, t.previous.SHA256)
+		}
 	}
 	if reason, err := t.checkOwners(ctx, nil); reason != "" || err != nil {
 		return importResult{Status: statusOmitted, Reason: reason}, err
@@ -197,19 +211,8 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 	defer input.Close() //nolint:errcheck // The file is only read.
 	precondition := client.Precondition{IfAbsent: true, IfNotDeleted: !t.isReimport}
 	if t.stored != nil {
-		sum, err := digest.Compute(ctx, input, input.Size)
-		if err != nil {
+		if result, err := t.compareWithStored(ctx, input); result.Status != "" || err != nil {
 			return result, err
-		} else if sha256 := fmt.Sprintf("%x", sum); sha256 == t.stored.SHA256 || t.previous != nil && sha256 == t.previous.SHA256 {
-			return t.keepVideo(ctx, sha256)
-		} else if err := t.checkOwner(); err != nil {
-			return result, err
-		} else if t.previous != nil && t.previous.SHA256 != t.stored.SHA256 {
-			return importResult{Status: statusOmitted, Reason: changedVideoReason}, nil
-		} else if err := t.checkReplacement(); err != nil {
-			return result, err
-		} else if reason, err := t.checkEarlierHides(ctx); reason != "" || err != nil {
-			return importResult{Status: statusOmitted, Reason: reason}, err
 		}
 		precondition = client.Precondition{IfVersion: t.stored.Version}
 	}
@@ -248,6 +251,60 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 	return result, t.putReceipt(result.SHA256)
 }
 
+// compareWithStored ends the import with a status or an error, unless input may replace the stored video.
+func (t *titleImport) compareWithStored(ctx context.Context, input *upload.Source) (result importResult, _ error) {
+	sum, err := digest.Compute(ctx, input, input.Size)
+	if err != nil {
+		return result, err
+	}
+	switch sha256 := fmt.Sprintf("%x", sum); {
+	case sha256 == t.stored.SHA256:
+		defect, err := t.findDefect(ctx, input)
+		if err != nil {
+			return result, err
+		} else if defect == "" {
+			return t.keepVideo(ctx, sha256)
+		} else if err := t.checkRepair(defect); err != nil {
+			return result, err
+		}
+	case t.previous != nil && sha256 == t.previous.SHA256:
+		return t.keepVideo(ctx, sha256)
+	case t.checkOwner() != nil:
+		return result, t.checkOwner()
+	case t.previous != nil && t.previous.SHA256 != t.stored.SHA256:
+		return importResult{Status: statusOmitted, Reason: changedVideoReason}, nil
+	default:
+		if err := t.checkReplacement(); err != nil {
+			return result, err
+		}
+	}
+	if result.Reason, err = t.checkEarlierHides(ctx); result.Reason != "" {
+		result.Status = statusOmitted
+	}
+	return result, err
+}
+
+// findDefect takes the source if it is downloaded. Only a plan's entry or a reimport overrides the entry of the stored video.
+func (t *titleImport) findDefect(ctx context.Context, input *upload.Source) (upload.Defect, error) {
+	if t.entry.EntryPath == "" && !t.isReimport {
+		input = nil
+	}
+	return fetchWhileBusy(ctx, t.importer, t.title.ID, func() (upload.Defect, error) {
+		return upload.FindDefect(ctx, t.client, t.stored, input, t.entry.EntryPath)
+	})
+}
+
+// checkRepair fails unless the flags allow storing the video's bytes again.
+func (t *titleImport) checkRepair(defect upload.Defect) error {
+	switch {
+	case defect == upload.Unreadable && len(t.entry.Public) > 0 && !t.isReimport: // checkEarlierHides must read it.
+		return fmt.Errorf("video %q has the same bytes, but %s: pass --reimport and --replace to store it again with --public", t.title.ID, defect)
+	case !t.Replace:
+		return fmt.Errorf("video %q has the same bytes, but %s: pass --replace to store it again", t.title.ID, defect)
+	}
+	return nil
+}
+
 // checkOwner fails if the stored video came from another source, even if it was edited since.
 func (t *titleImport) checkOwner() error {
 	for _, other := range t.others {
@@ -260,12 +317,27 @@ func (t *titleImport) checkOwner() error {
 
 func (t *titleImport) checkReplacement() error {
 	switch {
-	case !t.Replace:
+	case !t.Replace && !t.completesRendition():
 		return fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it, or --prefix, --keep-extension or --mapping for another ID", t.title.ID)
 	case !t.isReimport && (t.previous == nil || t.previous.Endpoint == ""): // A receipt of v0.6.0 does not identify its source.
 		return fmt.Errorf("video %q was kept, because --work-dir has no record of its source: pass the --work-dir of its import, or --reimport and --replace to replace it", t.title.ID)
 	}
 	return nil
+}
+
+// completesRendition reports whether the title is the previous import, unchanged, below a multivariant playlist that was written later.
+func (t *titleImport) completesRendition() bool {
+	isRendition := func(url string) bool {
+		return slices.Contains(t.receipt.PlaylistURLs, url) && !slices.Contains(t.receipt.EntryURLs, url)
+	}
+	if t.previous == nil || !slices.ContainsFunc(t.previous.EntryURLs, isRendition) {
+		return false
+	}
+	earlier, listedAt := *t.title, discovery.ParseFingerprint(t.previous.Fingerprint).ModifiedAt
+	earlier.Members = slices.DeleteFunc(slices.Clone(earlier.Members), func(member discovery.Member) bool {
+		return member.IsLaterThan(listedAt) || canBecomeTitle(member.Name) && !t.previous.Contains(t.entry.Source+member.Name)
+	})
+	return earlier.ComputeFingerprint() == t.previous.Fingerprint
 }
 
 func (t *titleImport) checkEarlierHides(ctx context.Context) (reason string, _ error) {

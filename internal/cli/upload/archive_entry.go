@@ -11,7 +11,7 @@ import (
 )
 
 // checkArchiveEntry fails before the transfer if s is a tar archive whose entry a gateway would refuse.
-func (s *source) checkArchiveEntry(entryPath string) error {
+func (s *Source) checkArchiveEntry(entryPath string) error {
 	header := make([]byte, min(s.Size, media.HeaderBytes))
 	if err := track.ReadFull(s.content, header, 0); err != nil || !hlspackage.HasSignature(header) {
 		return nil //nolint:nilerr // The upload reports a source that is unreadable or has changed.

@@ -50,7 +50,7 @@ func selectsAnyFile(patterns []string, files []api.UnreferencedFile) bool {
 }
 
 // resolveArchivePatterns is ResolveLiteralPatterns for the files of s. It returns patterns if s has no content or is no tar archive.
-func (s *source) resolveArchivePatterns(patterns []string) ([]string, error) {
+func (s *Source) resolveArchivePatterns(patterns []string) ([]string, error) {
 	if s.content == nil || !slices.ContainsFunc(patterns, isAmbiguousPattern) {
 		return patterns, nil
 	}

@@ -35,20 +35,25 @@ func (c *Command) choosePrecondition(identical *api.Video) client.Precondition {
 }
 
 // findIdentical returns the stored video if it has the bytes of input and the upload depends on that.
-func (c *Command) findIdentical(ctx context.Context, connection *client.Client, id string, input *source) (identical *api.Video, isSkipped bool, err error) {
-	// A record tells neither its segment size nor its entry.
+func (c *Command) findIdentical(ctx context.Context, connection *client.Client, id string, input *Source) (identical *api.Video, isSkipped bool, err error) {
 	canSkip := !c.Force && c.SegmentBytes == 0 && c.Entry == "" && c.IfVersion == nil
 	if !canSkip && c.mayReplace() {
 		return nil, false, nil
 	}
 	identical, err = connection.FindIdentical(ctx, id, input, input.Size)
-	if isSkipped = canSkip && identical != nil && c.hasSamePeriod(identical); isSkipped {
-		err = connection.ConfirmVideo(ctx, identical)
+	if !canSkip || identical == nil || !c.hasSamePeriod(identical) {
+		return identical, false, err
 	}
-	if isSkipped && err == nil && len(c.Public) > 0 {
+	defect, err := FindDefect(ctx, connection, identical, input, "")
+	if defect == OtherInterpretation && !c.mayReplace() {
+		return nil, false, fmt.Errorf("video %q has the same bytes, but %s, and was kept: pass --replace to replace it", id, defect)
+	} else if defect != "" || err != nil {
+		return identical, false, err
+	}
+	if err = connection.ConfirmVideo(ctx, identical); err == nil && len(c.Public) > 0 {
 		err = PublishAfterSkip(ctx, connection, identical, c.Public)
 	}
-	return identical, isSkipped, err
+	return identical, true, err
 }
 
 func (c *Command) explainRefusal(id string, err error) error {

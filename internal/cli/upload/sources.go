@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/filestate"
@@ -37,12 +35,6 @@ func NewJob(title *discovery.Title, path string, files []client.ArchiveFile) Job
 		return Job{ID: title.ID, sourceName: title.SourceName, path: files[0].Path}
 	}
 	return Job{ID: title.ID, sourceName: title.SourceName, path: path, files: files}
-}
-
-// isOtherVideoFile reports whether name is a video file other than the one that info describes.
-func isOtherVideoFile(name string, info fs.FileInfo) bool {
-	other, err := os.Stat(name)
-	return err == nil && discovery.HasVideoExtension(name) && path.Base(name) != info.Name() && !os.SameFile(other, info)
 }
 
 // getBaseName also names a path such as ".".
@@ -111,8 +103,8 @@ func failCollisions(jobs []Job) {
 	}
 }
 
-// source is an opened Job.
-type source struct {
+// Source is an opened Job.
+type Source struct {
 	content               io.ReaderAt
 	Size                  int64
 	modifiedAt            time.Time
@@ -125,7 +117,7 @@ type source struct {
 
 // ReadAt withholds the last bytes of a source that has changed, so that no gateway commits it. Once
 // they were sent, a repeated attempt needs them to learn the outcome, and the digest protects the content.
-func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
+func (s *Source) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := s.content.ReadAt(buffer, offset)
 	if err != nil || offset+int64(count) >= s.Size && !s.isSent.Load() {
 		if err := s.checkUnchanged(); err != nil {
@@ -136,36 +128,44 @@ func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // RecordProgress takes the number of bytes that the current attempt has sent.
-func (s *source) RecordProgress(sentBytes int64) {
+func (s *Source) RecordProgress(sentBytes int64) {
 	if sentBytes == s.Size {
 		s.isSent.Store(true)
 	}
 }
 
-// WarnIfChanged follows the commit of s as a part of video id.
-func (s *source) WarnIfChanged(output io.Writer, id string) {
+// CheckAfterCommit fails if s has changed since it was sent, so that record may have only a part of it. It does
+// not roll back, because another client may rely on the version (journal/bugs/changed_file_undoes_confirmed_upload.md).
+func (s *Source) CheckAfterCommit(record *api.Video) error {
 	if s.checkUnchanged == nil {
-		return
-	} else if change := s.checkUnchanged(); change != nil {
-		fmt.Fprintln(output, command.EscapeControls(fmt.Sprintf("warning: %s: the %d bytes from before a change were stored: %v", id, s.Size, change)))
+		return nil
 	}
+	change := s.checkUnchanged()
+	if change == nil {
+		return nil
+	}
+	err := fmt.Errorf("%w, and video %q now has the %d bytes from before that change: run the command again once its writer has finished", change, record.ID, s.Size)
+	if record.Replaced != nil {
+		err = fmt.Errorf("%w; %s", err, DescribeReplacement(record))
+	}
+	return err
 }
 
-func (j Job) OpenSource() (*source, error) {
+func (j Job) OpenSource() (*Source, error) {
 	if j.files != nil {
 		return newArchiveSource(client.NewArchive(j.files))
 	}
 	return OpenSource(j.path)
 }
 
-func newArchiveSource(archive *client.Archive, err error) (*source, error) {
+func newArchiveSource(archive *client.Archive, err error) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &source{content: archive, Size: archive.Size(), modifiedAt: archive.ModifiedAt, Close: func() error { return nil }, checkUnchanged: archive.CheckUnchanged}, nil
+	return &Source{content: archive, Size: archive.Size(), modifiedAt: archive.ModifiedAt, Close: func() error { return nil }, checkUnchanged: archive.CheckUnchanged}, nil
 }
 
-func OpenSource(path string) (*source, error) {
+func OpenSource(path string) (*Source, error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
@@ -176,7 +176,7 @@ func OpenSource(path string) (*source, error) {
 		return nil, fmt.Errorf("%s is not a regular file; to upload a pipe, pass - and redirect standard input", path)
 	}
 	file, err := os.Open(path)
-	return &source{content: file, Size: info.Size(), modifiedAt: info.ModTime(), Close: file.Close, checkUnchanged: func() error {
+	return &Source{content: file, Size: info.Size(), modifiedAt: info.ModTime(), Close: file.Close, checkUnchanged: func() error {
 		current, err := file.Stat()
 		if err != nil {
 			return err

@@ -15,8 +15,8 @@ import (
 
 // openStream returns the source for standard input. If that is a tar archive whose file names
 // decide the meaning of one of patterns, it is copied to a temporary file first.
-func openStream(ctx context.Context, input io.Reader, patterns []string) (*source, error) {
-	result := &source{stream: input, Close: func() error { return nil }}
+func openStream(ctx context.Context, input io.Reader, patterns []string) (*Source, error) {
+	result := &Source{stream: input, Close: func() error { return nil }}
 	if !slices.ContainsFunc(patterns, isAmbiguousPattern) {
 		return result, nil
 	}
@@ -41,7 +41,7 @@ func openStream(ctx context.Context, input io.Reader, patterns []string) (*sourc
 	return result, nil
 }
 
-func spoolStream(input io.Reader) (*source, error) {
+func spoolStream(input io.Reader) (*Source, error) {
 	file, err := os.CreateTemp("", "vodstore-upload-")
 	if err != nil {
 		return nil, err
@@ -54,5 +54,5 @@ func spoolStream(input io.Reader) (*source, error) {
 	if err != nil {
 		return nil, errors.Join(err, closeFile())
 	}
-	return &source{content: file, Size: size, stream: io.NewSectionReader(file, 0, size), Close: closeFile}, nil
+	return &Source{content: file, Size: size, stream: io.NewSectionReader(file, 0, size), Close: closeFile}, nil
 }

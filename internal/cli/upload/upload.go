@@ -98,8 +98,8 @@ func (c *Command) Run(ctx context.Context, connection *client.Client) error {
 		return err
 	}
 	switch isTree := info.IsDir() && !c.Parts; {
-	case c.Path != "" && !c.Force && isOtherVideoFile(job.ID, info): // as from `vodstore upload *.mp4`
-		return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.ID, job.path)
+	case c.Path != "" && !c.Force && c.isOtherSource(ctx, info):
+		return fmt.Errorf("the ID %q is also a file or directory: to upload several videos pass their directory, or pass --force to store %s under this ID", job.ID, job.path)
 	case isTree && c.Path == "":
 		return c.uploadDirectory(ctx, connection, display, discovery.Directory(job.path))
 	case isTree && c.Entry != "":
@@ -170,7 +170,7 @@ func (c *Command) storeVideo(ctx context.Context, connection *client.Client, dis
 	if job.err != nil {
 		return result, job.err
 	}
-	var input *source
+	var input *Source
 	if job.path == "-" {
 		input, err = openStream(ctx, os.Stdin, c.Public)
 	} else {
@@ -193,12 +193,12 @@ func (c *Command) storeVideo(ctx context.Context, connection *client.Client, dis
 		}
 	}
 	if result.Video, err = c.SendSource(ctx, connection, display, job, input, c.choosePrecondition(identical)); err == nil {
-		input.WarnIfChanged(display.Stderr, job.ID)
+		return result, input.CheckAfterCommit(result.Video)
 	}
 	return result, c.explainRefusal(job.ID, err)
 }
 
-func (c *Command) SendSource(ctx context.Context, connection *client.Client, display *command.Progress, job Job, input *source, precondition client.Precondition) (*api.Video, error) {
+func (c *Command) SendSource(ctx context.Context, connection *client.Client, display *command.Progress, job Job, input *Source, precondition client.Precondition) (*api.Video, error) {
 	patterns, err := input.resolveArchivePatterns(c.Public)
 	if err != nil {
 		return nil, err
@@ -221,7 +221,7 @@ func (c *Command) SendSource(ctx context.Context, connection *client.Client, dis
 
 // uploadResumable keeps the upload's URL in the user's cache directory, under a key that changes
 // with the source, so that running the command again continues it.
-func uploadResumable(ctx context.Context, connection *client.Client, display *command.Progress, job Job, input *source, options client.UploadOptions) (*api.Video, error) {
+func uploadResumable(ctx context.Context, connection *client.Client, display *command.Progress, job Job, input *Source, options client.UploadOptions) (*api.Video, error) {
 	cacheDirectory, cacheErr := os.UserCacheDir()
 	absolutePath, pathErr := filepath.Abs(job.path)
 	if cacheErr != nil || pathErr != nil {

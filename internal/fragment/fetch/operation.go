@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -222,12 +223,23 @@ func (o *operation) adoptNewerPlacement() bool {
 	return true
 }
 
+// ErrNodesBusy is an ErrUnavailable that proves no loss, because a node has refused the read.
+var ErrNodesBusy = fmt.Errorf("%w", ErrUnavailable)
+
+func (a *attempt) wasRefused() bool {
+	return a.state == failed && (a.Status == transport.StatusBusy || a.Status == transport.StatusCongested)
+}
+
 func (o *operation) failUnavailable(available selection.FragmentSet, count int) error {
 	if o.healthyOnly {
 		return ErrUnavailable
 	}
 	o.reader.metrics.unavailable.Inc()
-	return fmt.Errorf("%w: at most %d of the required %d (%s)", ErrUnavailable, available.Count(), count, o.describeFailures())
+	cause := ErrUnavailable
+	if slices.ContainsFunc(o.attempts, (*attempt).wasRefused) {
+		cause = ErrNodesBusy
+	}
+	return fmt.Errorf("%w: at most %d of the required %d (%s)", cause, available.Count(), count, o.describeFailures())
 }
 
 // listCandidates describes those of o.copies that have not been requested.

@@ -23,7 +23,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	credentials.ScopeUpload: {
 		"GET /v1/videos", "/v1/search", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id", "/v1/origins",
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
-		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
+		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}", "/v1/videos/{id}/settings",
 		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish", "/v1/videos/{id}/restrictions",
 		"/v1/buckets", "/v1/buckets/{bucket}/staged", "/v1/buckets/{bucket}/commit",
 	},

@@ -131,6 +131,7 @@ func (s *Service) DescribeEarlierVideo(ctx context.Context, id string, earlier *
 	record.Replaced, record.ReplacedTrack = DescribeVersion(replaced), earlier.ReplacedTrack
 	if placement, err := s.Catalog.GetVersion(ctx, current.Reference()); err == nil {
 		s.ReadManifestFields(ctx, placement, record)
+		s.updateFileWarnings(ctx, record)
 	} else if !errors.Is(err, kv.ErrNotFound) {
 		return nil, err
 	}

@@ -45,8 +45,12 @@ type Receipt struct {
 	// IsRenamed means that an edited plan chose the ID, instead of the one that was derived with Prefix.
 	IsRenamed bool   `json:"renamed,omitempty"`
 	Prefix    string `json:"prefix,omitempty"`
-	// HasOrigin means that the cluster has the api.Origin of this listing.
-	HasOrigin bool `json:"has_origin,omitempty"`
+	// HasOrigin means that the cluster has the api.Origin of this listing with its server, and that ListOwners finds SourceURL.
+	HasOrigin bool `json:"has_origin_2,omitempty"`
+	// IsPackage means that the title has a playlist. A mapped one has no EntryURLs.
+	IsPackage bool `json:"package,omitempty"`
+	// EntryPath is the playlist that a plan has selected.
+	EntryPath string `json:"entry,omitempty"`
 	// PlaylistURLs are those of all playlists and MPDs, without their extensions. They are not stored.
 	PlaylistURLs []string `json:"-"`
 }
@@ -62,7 +66,10 @@ func (r Receipt) Contains(url string) bool {
 
 // IsEntry takes a file that the title contains, and reports whether it is an entry playlist or the title has none.
 func (r Receipt) IsEntry(url string) bool {
-	return len(r.EntryURLs) == 0 || discovery.IsPlaylist(url) && slices.Contains(r.EntryURLs, strings.TrimSuffix(url, path.Ext(url)))
+	if len(r.EntryURLs) == 0 {
+		return !r.IsPackage || discovery.IsPlaylist(url)
+	}
+	return discovery.IsPlaylist(url) && slices.Contains(r.EntryURLs, strings.TrimSuffix(url, path.Ext(url)))
 }
 
 // HasSameKey reports whether two receipts name the same title, perhaps on different servers. A title

@@ -72,6 +72,9 @@ type File struct {
 // NewEntry returns the entry that imports title.
 func NewEntry(source string, title *discovery.Title) *Entry {
 	entry := &Entry{Version: Version, Action: Import, ID: title.ID, Source: source, Name: title.Name, SourceName: title.SourceName, ShardKey: title.ShardKey, EntryNames: title.EntryNames}
+	if title.SourceName != "" { // A later walk must select the same shard, even if the ID is edited.
+		entry.ShardKey = cmp.Or(title.ShardKey, title.ID)
+	}
 	for _, member := range title.Members {
 		entry.Files = append(entry.Files, File{member.Name, member.Path, member.Size, member.EntityTag, member.ModifiedAt})
 	}
