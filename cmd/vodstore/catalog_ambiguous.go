@@ -17,7 +17,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -31,7 +30,7 @@ type ambiguousTask func(*catalog.Catalog, *credentials.Credentials, *recovery.Am
 // useAmbiguousVersions calls task with the current list of ambiguous versions.
 func (f catalogFlags) useAmbiguousVersions(ctx context.Context, task ambiguousTask) error {
 	return f.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		if err := markers.AttachOnce(ctx, store, identity); err != nil { // A read publishes the pending writes of its video.
+		if err := prepareWrites(ctx, store, identity); err != nil { // A read publishes the pending writes of its video.
 			return err
 		}
 		list, err := recovery.ListAmbiguousVersions(ctx, store, control.NewHTTPClient(identity.NewTLSConfig()))
@@ -153,12 +152,21 @@ func (c *catalogAdoptCommand) Run(ctx context.Context) error {
 
 func printAdoption(ctx context.Context, store *catalog.Catalog, reference video.Reference) error {
 	adopted, err := store.GetVersion(ctx, reference)
+	isTrashed := errors.Is(err, catalog.ErrVersionNotFound)
+	if isTrashed {
+		adopted, err = store.GetStoredVersion(ctx, reference)
+	}
 	if err != nil {
 		return err
 	}
 	state := "current"
-	if !adopted.ExpiresAt.IsZero() {
+	switch {
+	case isTrashed:
+		state = "in the trash until " + adopted.ExpiresAt.Format(time.RFC3339) + ", because a delete has followed it"
+	case !adopted.ExpiresAt.IsZero():
 		state = "retained until " + adopted.ExpiresAt.Format(time.RFC3339)
+	case adopted.Availability.IsWithdrawn:
+		state = "current, and withdrawn until vodstore publish"
 	}
 	fmt.Printf("%s %s is %s.\n", reference.ID, reference.Version, state)
 	return nil

@@ -17,7 +17,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/sovira/vodstore/internal/controller/recovery"
-	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -27,7 +27,7 @@ type catalogSalvageCommand struct {
 	catalogFlags `embed:""`
 	Apply        bool     `env:"-" help:"Apply the selected writes instead of listing them. It needs --all, --takedowns or arguments."`
 	All          bool     `env:"-" help:"Select every write."`
-	Takedowns    bool     `env:"-" help:"Select every write but uploads and rollbacks."`
+	Takedowns    bool     `env:"-" help:"Select every write but uploads, rollbacks and undeletes."`
 	JSON         bool     `help:"Print one JSON object for each write."`
 	Names        []string `arg:"" optional:"" name:"id-or-version" help:"Select the writes of these video IDs or versions."`
 }
@@ -48,7 +48,7 @@ func (c *catalogSalvageCommand) isSelected(write *recovery.LostWrite) bool {
 
 func (c *catalogSalvageCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		if err := markers.AttachOnce(ctx, store, identity); err != nil {
+		if err := prepareWrites(ctx, store, identity); err != nil {
 			return err
 		}
 		client := control.NewHTTPClient(identity.NewTLSConfig())
@@ -104,7 +104,7 @@ func (c *catalogSalvageCommand) printWrites(writes []recovery.LostWrite) error {
 	}
 	for _, write := range writes {
 		line := salvagedWrite{write.ID, write.Kind, "", write.IsCurrent, write.WrittenAt, write.FragmentCount, write.Patterns}
-		if write.Kind != recovery.WriteHide {
+		if write.Version != (video.Version{}) {
 			line.Version = write.Version.String()
 		}
 		if !c.JSON {
@@ -129,6 +129,8 @@ func describeWrite(write *recovery.LostWrite) string {
 	detail := fmt.Sprintf("%s, %d fragments, is retained", writtenAt, write.FragmentCount)
 	if write.IsCurrent {
 		detail = fmt.Sprintf("%s, %d fragments, becomes current", writtenAt, write.FragmentCount)
+	} else if write.IsTrashed {
+		detail = fmt.Sprintf("%s, %d fragments, goes to the trash", writtenAt, write.FragmentCount)
 	}
 	if len(write.Patterns) > 0 {
 		detail += fmt.Sprintf("; its public files %.200q need vodstore files publish", write.Patterns)

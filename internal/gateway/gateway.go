@@ -270,7 +270,8 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 
 // register makes the gateway known to the controller, retrying while metadata is unavailable.
 func (g *gateway) register(ctx context.Context) error {
-	self, fence, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
+	self := cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address, Retention: g.videos.Uploader.RetainReplacedFor}
+	self, fence, err := g.catalog.JoinCluster(ctx, self, g.node.Logger)
 	if err == nil {
 		g.fence.Initialize(fence)
 		go g.catalog.KeepRegistration(ctx, self, fence, g.node.Logger)

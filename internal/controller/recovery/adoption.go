@@ -32,6 +32,11 @@ type Adopter struct {
 
 // NewAdopter returns an Adopter that uses the registered storage nodes. store needs a marker writer. The caller must close the Adopter.
 func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials) (*Adopter, error) {
+	if site, err := store.GetSite(ctx); err != nil {
+		return nil, err
+	} else if site.IsStandby {
+		return nil, errors.New("this site is a standby, whose versions only the mirror writes: run vodstore catalog purge, and the mirror copies them again")
+	}
 	registered, nodesErr := store.ListNodes(ctx)
 	fullPolicy, policyErr := policy.Parse("full")
 	if err := errors.Join(nodesErr, policyErr); err != nil {
@@ -46,7 +51,8 @@ func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentia
 func (a *Adopter) Close() { a.reader.Close() }
 
 // AdoptVersions verifies the content of each version and records it. A version becomes current if
-// its files are newer than the current version, and is otherwise retained. It returns one result for each.
+// its files are newer than the current version, and is otherwise retained. Its files do not have its period,
+// so it is withdrawn unless it inherits the availability of a current version. It returns one result for each.
 func (a *Adopter) AdoptVersions(ctx context.Context, versions []*AmbiguousVersion) []error {
 	results, records, references := make([]error, len(versions)), make([]*video.Record, len(versions)), make([]video.Reference, len(versions))
 	var group errgroup.Group
@@ -82,6 +88,7 @@ func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*
 	}
 	placement, priority := version.newPlacement(version.wholeCopies), fetch.Priority{Background: true}
 	record := placement.Record
+	record.Availability.IsWithdrawn = true
 	manifestContext, cancel := context.WithTimeout(ctx, objectReadTimeout)
 	defer cancel()
 	layout, err := a.reader.ReadManifest(manifestContext, placement, priority)

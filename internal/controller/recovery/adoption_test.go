@@ -128,3 +128,47 @@ func TestAdoptionAfterARollbackStaysRetainedAfterARebuild(t *testing.T) {
 		require.Contains(f, f.listVersions(), first.Reference())
 	})
 }
+
+func TestVersionThatPrecedesADeleteIsAdoptedIntoTheTrash(t *testing.T) {
+	t.Parallel()
+	for _, later := range []string{"withdraw trash", "erase", "trash upload", "erase upload"} {
+		t.Run(later, func(t *testing.T) {
+			t.Parallel()
+			runWithFixture(t, func(f *fixture) {
+				records := f.runWrites("pilot", "upload", 1, nil)
+				time.Sleep(time.Second)
+				failed := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+				records = f.runWrites("pilot", later, 1, records)
+				require.NoError(f, f.catalog.AdoptVersion(f.Context(), *failed))
+				for _, recoverCatalog := range []func(){func() {}, func() { f.recoverCatalog(nil) }} {
+					recoverCatalog()
+					f.requireRevoked(failed)
+					stored, err := f.catalog.GetStoredVersion(f.Context(), failed.Reference())
+					require.NoError(f, err)
+					require.NotZero(f, stored.Deletion)
+					_, err = f.catalog.GetVersion(f.Context(), failed.Reference())
+					require.ErrorIs(f, err, catalog.ErrVersionNotFound)
+					if len(records) > 1 {
+						f.requireCurrent(records[1])
+					}
+				}
+				if later == "withdraw trash" {
+					require.Equal(f, records[0].Version, f.undeleteVideo("pilot").Version)
+				}
+			})
+		})
+	}
+}
+
+func TestStandbyAdoptsNothing(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		_, err := f.catalog.EditSite(f.Context(), func(state *catalog.SiteState) error {
+			state.IsStandby = true
+			return nil
+		})
+		require.NoError(f, err)
+		_, err = NewAdopter(f.Context(), f.catalog, nil)
+		require.ErrorContains(f, err, "standby")
+	})
+}

@@ -33,7 +33,7 @@ func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client 
 	if err != nil {
 		return err
 	}
-	planner := pass.newReadOnlyPlanner(ctx)
+	planner := pass.newReadOnlyPlanner(ctx, store.Now())
 	commitOrders := map[video.Version]uint64{}
 	for _, version := range versions {
 		marked := evidence[version.ID]
@@ -59,6 +59,7 @@ func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client 
 }
 
 // surveyNodes returns a pass that can only read. It lists the markers of sources, and finds files on all registered nodes.
+// After an error, it has the sources that have answered.
 func surveyNodes(ctx context.Context, client *http.Client, registered, sources []cluster.Node) (*rebuildPass, error) {
 	pass := &rebuildPass{nodes: newNodeSet(client, registered), surveys: map[video.NodeID]*nodeSurvey{}}
 	var mutex sync.Mutex // guards pass.surveys
@@ -66,36 +67,44 @@ func surveyNodes(ctx context.Context, client *http.Client, registered, sources [
 		survey, err := surveyNode(ctx, pass.nodes, id)
 		mutex.Lock()
 		defer mutex.Unlock()
-		pass.surveys[id] = survey
+		if err == nil {
+			pass.surveys[id] = survey
+		}
 		return err
 	})
-	if err := joinFailures(failures); err != nil {
-		return nil, err
-	}
 	pass.coverage = measureCoverage(&registry.RebuildState{}, slices.Collect(maps.Values(pass.nodes.byID)), nil, pass.surveys)
-	return pass, nil
+	return pass, joinFailures(failures)
 }
 
-func (p *rebuildPass) newReadOnlyPlanner(ctx context.Context) *videoPlanner {
+func (p *rebuildPass) newReadOnlyPlanner(ctx context.Context, now time.Time) *videoPlanner {
 	return &videoPlanner{
-		retainUntil:   time.Now().Add(catalog.RecoveredRetention),
+		retainUntil:   now.Add(catalog.RecoveredRetention),
 		checkPresence: func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
 	}
 }
 
-// readEvidence lists only the partitions of the IDs of versions.
 func (p *rebuildPass) readEvidence(ctx context.Context, versions []*AmbiguousVersion) (evidenceSet, error) {
-	partitionCount, partitions, isSelected := countPartitions(p.surveys, 1), map[int]bool{}, map[uint64]bool{}
+	var ids []string
 	for _, version := range versions {
-		hash := xxh3.HashString(version.ID)
+		ids = append(ids, version.ID)
+	}
+	selected, err := p.readMarkers(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	return selected.mergeMarkers()
+}
+
+// readMarkers lists only the partitions of ids. After an error, the result lacks the markers of the nodes that have failed.
+func (p *rebuildPass) readMarkers(ctx context.Context, ids []string) (selected markerBucket, err error) {
+	partitionCount, partitions, isSelected := countPartitions(p.surveys, 1), map[int]bool{}, map[uint64]bool{}
+	for _, id := range ids {
+		hash := xxh3.HashString(id)
 		isSelected[hash], partitions[int(hash%uint64(partitionCount))] = true, true
 	}
-	var selected markerBucket
 	for partition := range partitions {
 		listed := make(partitionMarkers, 1)
-		if err := joinFailures(p.listPartition(ctx, listed, partition, partitionCount)); err != nil {
-			return nil, err
-		}
+		err = errors.Join(err, joinFailures(p.listPartition(ctx, listed, partition, partitionCount)))
 		for _, marker := range listed[0].markers {
 			if isSelected[marker.packed.HashVideoID()] {
 				marker.packed = slices.Clone(marker.packed) // releases the node's response
@@ -103,7 +112,7 @@ func (p *rebuildPass) readEvidence(ctx context.Context, versions []*AmbiguousVer
 			}
 		}
 	}
-	return selected.mergeMarkers()
+	return selected, err
 }
 
 func joinFailures(failures map[video.NodeID]error) error {

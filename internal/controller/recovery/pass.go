@@ -88,6 +88,7 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 	retired := map[video.Version][]video.Copy{}
 	p.planner = videoPlanner{
 		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention), rebuiltIncarnation: &p.coverage.rebuiltIncarnation,
+		retention:                 max(p.coverage.retention, p.catalog.GetKnownRetention()),
 		mayHaveDroppedIncarnation: p.coverage.lastNodeID == 0 || p.coverage.hasEarlierRelease,
 		mayLackRosters:            p.coverage.lastNodeID == 0 || !p.coverage.intersectsEveryQuorum(),
 		checkPresence:             func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },

@@ -29,6 +29,8 @@ type videoPlanner struct {
 	retiredCopies map[video.Version][]video.Copy
 	checkPresence func(video.Version, video.Copy) copyPresence
 	retainUntil   time.Time
+	// retention is the gateways', or 0. No marker has the expiry of a replaced version.
+	retention time.Duration
 	// rebuiltIncarnation is that of the last rebuild that has ended according to the rosters, or nil outside of a rebuild.
 	rebuiltIncarnation *uint64
 	// mayHaveDroppedIncarnation means that v0.6.0 may have dropped a higher one.
@@ -53,6 +55,8 @@ type mergedVersion struct {
 	deletion       video.Deletion
 	trashExpiresAt time.Time
 	hidings        map[uint64]*video.Hiding // of its video
+	// lastWriteOrder is the highest of its video, and so at least that of its replacement.
+	lastWriteOrder uint64
 }
 
 func (v *mergedVersion) getRecord() *video.Record {
@@ -157,6 +161,13 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		return recovery
 	}
 	p.planTrash(&recovery, state, evidence, versions, newest)
+	lastWriteOrder := recovery.Deletions.TrashOrder
+	for _, merged := range versions {
+		lastWriteOrder = max(lastWriteOrder, merged.order)
+	}
+	for _, merged := range versions {
+		merged.lastWriteOrder = lastWriteOrder
+	}
 	// Without a newest version the others keep their roles, and those without a record stay ambiguous.
 	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true, 0)
 	if newest != nil && newest.isRemoved {
@@ -263,7 +274,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 	homes = p.clearMissingHomes(merged, homes)
 	hasNewRole := merged.stored == nil || video.IsLaterCommit(merged.order, stored.GetCommitOrder()) || isCurrent != record.ExpiresAt.IsZero()
 	if hasNewRole {
-		if record.ExpiresAt = p.retainUntil; isCurrent {
+		if record.ExpiresAt = p.getExpiry(merged); isCurrent {
 			record.ExpiresAt = time.Time{}
 		}
 	}
@@ -292,6 +303,17 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 		setEntry(&recovery.Patterns, merged.version, new(change))
 	}
 	return true
+}
+
+// getExpiry returns a time that is not before the expiry which a retained version had. setDeletion applies a known one.
+func (p *videoPlanner) getExpiry(merged *mergedVersion) time.Time {
+	retention := p.retention
+	if !merged.trashExpiresAt.IsZero() {
+		retention = 0
+	} else if merged.isTrashed {
+		retention = min(retention, catalog.MaxTrashRetention)
+	}
+	return slices.MaxFunc([]time.Time{p.retainUntil, schema.DecodeTime(merged.lastWriteOrder).Add(retention)}, time.Time.Compare)
 }
 
 // getRequiredHomeCount returns how many homes of a version without a record must be present or unread.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
@@ -16,11 +18,11 @@ func getTrashOrder(state *catalog.VideoState, evidence *videoEvidence) uint64 {
 	return deletions.TrashOrder
 }
 
-// newTakedown returns the takedown of a marker with TakedownAfter, which has neither the actor nor the retention.
+// newTakedown returns the takedown of a marker with TakedownAfter, which lacks the retention.
 func newTakedown(marker *video.Marker) *catalog.Takedown {
 	takedown := &catalog.Takedown{NeedsNotices: marker.NeedsNotices}
 	if marker.IsTrash {
-		takedown.Deletion.DeletedAt = schema.DecodeTime(marker.CommitOrder)
+		takedown.Deletion = video.Deletion{DeletedAt: schema.DecodeTime(marker.CommitOrder), Actor: *cmp.Or(marker.TakedownActor, &video.Actor{})}
 	}
 	return takedown
 }
@@ -31,6 +33,8 @@ func mergeTakedowns(first, second *catalog.Takedown) *catalog.Takedown {
 	if first != nil {
 		if merged.NeedsNotices = merged.NeedsNotices || first.NeedsNotices; first.Deletion.IsZero() {
 			merged.Deletion = video.Deletion{}
+		} else if !merged.Deletion.IsZero() { // A storage node of v0.8.0 has dropped the actor.
+			merged.Deletion.Actor = cmp.Or(merged.Deletion.Actor, first.Deletion.Actor)
 		}
 	}
 	return &merged

@@ -52,6 +52,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
 	roster.RebuiltIncarnation = &fence.Incarnation
+	roster.Retention = p.Catalog.GetKnownRetention()
 	if roster.Retired, err = p.Catalog.ListRetiredNodes(ctx); err != nil {
 		return err
 	}
@@ -70,7 +71,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 			roster.Names[server.ID] = server.Name
 		}
 	}
-	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) || !maps.Equal(roster.Retired, p.roster.Retired) {
+	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || roster.Retention != p.roster.Retention || !maps.Equal(roster.Names, p.roster.Names) || !maps.Equal(roster.Retired, p.roster.Retired) {
 		if roster.LastAssignedNodeID, err = p.Catalog.GetLastNodeID(ctx); err != nil {
 			return err
 		}

@@ -12,13 +12,15 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // WriteKind is the kind of a LostWrite.
 type WriteKind string
 
-// The kinds of writes. Those of one video are applied in this order.
+// The kinds of writes. Those of one video are applied in this order, apart from the purge of a replaced version.
 const (
 	// WriteHide hides files in all versions, and WriteRestriction shortens the list of one version's public files.
 	WriteHide        WriteKind = "hide"
@@ -26,6 +28,7 @@ const (
 	WriteDelete      WriteKind = "delete"
 	// WriteAvailability restricts the availability. A lost extension is not listed.
 	WriteAvailability WriteKind = "availability"
+	WriteUndelete     WriteKind = "undelete"
 	WriteRollback     WriteKind = "rollback"
 	WriteUpload       WriteKind = "upload"
 	WritePurge        WriteKind = "purge"
@@ -34,12 +37,14 @@ const (
 // LostWrite is in the markers of retired nodes, but not in the catalog. The client may or may not have received its acknowledgement.
 type LostWrite struct {
 	Kind WriteKind
-	// Reference has the version that the write creates, changes or removes, or none for a hide.
+	// Reference has the version that the write creates, changes or removes, or none for one that applies to all.
 	video.Reference
 	// WrittenAt is zero for a hide or a restriction.
 	WrittenAt time.Time
 	// IsCurrent means that the version becomes the current one, or that the write removes the current one.
 	IsCurrent bool
+	// IsTrashed means that a delete has followed an upload.
+	IsTrashed bool
 	// FragmentCount is the number of an upload's fragments on the nodes that answer. It needs 8.
 	FragmentCount int
 	// Patterns select the files that a hide hides, that stay public after a restriction, or that were public in an upload and are not published.
@@ -47,12 +52,15 @@ type LostWrite struct {
 
 	record           *video.Record
 	previousPatterns []string
-	deletionOrder    uint64
-	trashRetention   time.Duration
+	erasureOrder     uint64
+	// restrictions are those of a change of the availability, or of a delete that does not erase the current version.
+	restrictions videostate.Restrictions
 }
 
 // IsTakedown reports whether the write removes content.
-func (w *LostWrite) IsTakedown() bool { return w.Kind != WriteUpload && w.Kind != WriteRollback }
+func (w *LostWrite) IsTakedown() bool {
+	return w.Kind != WriteUpload && w.Kind != WriteRollback && w.Kind != WriteUndelete
+}
 
 // Salvage compares the markers of the retired nodes that have returned with the catalog.
 type Salvage struct {
@@ -63,8 +71,9 @@ type Salvage struct {
 
 	catalog *catalog.Catalog
 	pass    *rebuildPass
-	// evidence has only the videos of Writes.
-	evidence evidenceSet
+	// evidence and histories have only the videos that may have Writes.
+	evidence  evidenceSet
+	histories map[string]commitHistory
 }
 
 // ListLostWrites reads the retired nodes that are registered, and those that the last rebuild could read only in part and that were declared lost.
@@ -82,6 +91,7 @@ func ListLostWrites(ctx context.Context, store *catalog.Catalog, client *http.Cl
 	if err != nil {
 		return nil, fmt.Errorf("start the retired storage nodes, or drain and remove them: %w", err)
 	}
+	allDiscardedLogs := slices.Clone(rebuild.DiscardedLogs)
 	// The markers that an earlier rebuild has discarded are of writes that had failed.
 	pass.coverage.discardedLogs = slices.DeleteFunc(rebuild.DiscardedLogs, func(log cluster.DiscardedLog) bool {
 		return log.Incarnation == rebuild.Incarnation && slices.Contains(rebuild.LostNodes, log.FirstNode)
@@ -95,10 +105,24 @@ func ListLostWrites(ctx context.Context, store *catalog.Catalog, client *http.Cl
 			return nil, err
 		}
 	}
+	ids := slices.Sorted(maps.Keys(salvage.evidence))
+	if len(ids) == 0 {
+		return salvage, nil
+	}
+	// Without a node's markers, the salvage may only repeat a restriction or leave an upload retained.
+	members, _ := surveyNodes(ctx, client, registered, slices.DeleteFunc(slices.Clone(registered), func(node cluster.Node) bool { return pass.surveys[node.ID] != nil }))
+	members.coverage.discardedLogs = allDiscardedLogs
+	listed, _ := members.readMarkers(ctx, ids)
+	if salvage.histories, err = listed.listCommits(); err != nil {
+		return nil, err
+	} else if salvage.Writes, err = salvage.listWrites(ctx, ids); err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(salvage.Writes, func(a, b LostWrite) int { return cmp.Compare(a.ID, b.ID) })
 	return salvage, nil
 }
 
+// addPartition keeps the evidence of the videos that may have lost writes.
 func (s *Salvage) addPartition(ctx context.Context, partition, partitionCount int) error {
 	listed := make(partitionMarkers, 1)
 	if err := joinFailures(s.pass.listPartition(ctx, listed, partition, partitionCount)); err != nil {
@@ -109,43 +133,54 @@ func (s *Salvage) addPartition(ctx context.Context, partition, partitionCount in
 		return err
 	}
 	states, err := s.catalog.GetVideoStates(ctx, slices.Collect(maps.Keys(evidence)))
-	if err != nil {
-		return err
+	for _, state := range states {
+		if marked := evidence[state.ID]; len(s.listVideoWrites(ctx, state, marked)) > 0 || mayHaveLostRollback(state, marked) {
+			s.evidence[state.ID] = marked
+		}
 	}
-	var writes []LostWrite
+	return err
+}
+
+func (s *Salvage) listWrites(ctx context.Context, ids []string) (writes []LostWrite, err error) {
+	states, err := s.catalog.GetVideoStates(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
 	var uploads []video.Reference
 	for _, state := range states {
-		for _, write := range s.listVideoWrites(ctx, state, evidence[state.ID]) {
+		for _, write := range s.listVideoWrites(ctx, state, s.evidence[state.ID]) {
 			if writes = append(writes, write); write.Kind == WriteUpload {
 				uploads = append(uploads, write.Reference)
 			}
 		}
 	}
 	isUnknown, err := s.catalog.SelectUnknownVersions(ctx, uploads)
-	for _, write := range writes {
-		if write.Kind != WriteUpload || isUnknown[write.Version] {
-			s.Writes, s.evidence[write.ID] = append(s.Writes, write), evidence[write.ID]
+	for _, upload := range uploads {
+		if !isUnknown[upload.Version] {
+			s.evidence[upload.ID].versions[upload.Version].copies = nil // No later listing has it.
 		}
 	}
-	return err
+	return slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WriteUpload && !isUnknown[write.Version] }), err
 }
 
 // listVideoWrites omits the writes that a later one has superseded, in the catalog or in the markers.
 func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState, evidence *videoEvidence) (writes []LostWrite) {
-	planner := s.pass.newReadOnlyPlanner(ctx)
+	planner := s.pass.newReadOnlyPlanner(ctx, s.catalog.Now())
 	state.Takedown = nil // The last rebuild has applied it.
-	versions, newest := planner.mergeVersions(state, evidence)
+	lost := newLostHistory(state, evidence, s.histories[state.ID], s.catalog.Now())
+	versions, newest := planner.mergeVersions(lost.getStateWithoutRestrictions(), evidence)
 	slices.SortFunc(versions, func(a, b *mergedVersion) int { return cmp.Compare(b.order, a.order) })
 	current := state.GetCurrent()
-	var hides []LostWrite
 	if patterns := listLostHides(state, evidence); len(patterns) > 0 {
-		hides = append(hides, LostWrite{Kind: WriteHide, Reference: video.Reference{ID: state.ID}, Patterns: patterns})
+		writes = append(writes, LostWrite{Kind: WriteHide, Reference: video.Reference{ID: state.ID}, Patterns: patterns})
 	}
+	isErased, hasTrashedUpload := false, false
 	for _, merged := range versions {
+		isCurrent := current != nil && merged.version == current.Version
 		if merged.stored != nil && !merged.isRemoved {
 			if patterns := restrictToMarkedPatterns(merged); !slices.Equal(patterns, merged.stored.Patterns) {
-				hides = append(hides, LostWrite{
-					Kind: WriteRestriction, Reference: merged.stored.Reference(), IsCurrent: merged.stored == current, Patterns: patterns, previousPatterns: merged.stored.Patterns,
+				writes = append(writes, LostWrite{
+					Kind: WriteRestriction, Reference: merged.stored.Reference(), IsCurrent: isCurrent, Patterns: patterns, previousPatterns: merged.stored.Patterns,
 				})
 			}
 		}
@@ -153,41 +188,49 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		order := merged.order
 		switch {
 		case merged.stored != nil && merged.isRemoved:
-			write.Kind, write.IsCurrent, order = WritePurge, merged.stored == current, cmp.Or(merged.removalOrder, evidence.deletionOrder, order)
-			if write.IsCurrent && (merged.mayBeDeleted || merged == newest || newest == nil) {
-				write.Kind, write.deletionOrder = WriteDelete, max(evidence.deletionOrder, merged.order)
+			write.Kind, write.IsCurrent, order = WritePurge, isCurrent, cmp.Or(merged.removalOrder, evidence.deletionOrder, order)
+			if isCurrent && (merged.mayBeDeleted || evidence.trashOrder <= merged.order && (merged == newest || newest == nil)) {
+				write.Kind, write.erasureOrder, isErased = WriteDelete, max(evidence.deletionOrder, merged.order), true
 			}
-		case merged.stored != nil && merged.stored == current && merged.isTrashed:
-			write.Kind, write.IsCurrent, order = WriteDelete, true, evidence.trashOrder
-			write.deletionOrder, write.trashRetention = order, catalog.RecoveredRetention
-		case merged.stored != nil && merged.stored == current && merged == newest && merged.getLatestRecord().Availability.Restricts(current.Availability):
-			write.Kind, write.record = WriteAvailability, merged.getLatestRecord()
-		case merged.stored != nil && merged == newest && current != nil && merged.stored != current:
+		case merged.stored != nil && merged == newest && current != nil && !isCurrent:
 			write.Kind = WriteRollback
-		case merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && !merged.isTrashed && len(merged.copies) > 0:
-			write.Kind = WriteUpload
+		case merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && len(merged.copies) > 0:
+			if write.IsTrashed = merged.isTrashed && lost.isDeleted(merged.record); write.IsTrashed && lost.hasExpiredTrash() {
+				continue
+			}
+			write.Kind, hasTrashedUpload = WriteUpload, hasTrashedUpload || write.IsTrashed
 			write.record, write.FragmentCount = locateFragments(planner, merged)
 			if merged.patternChange != nil {
 				write.Patterns = merged.patternChange.Patterns
 			}
-			if current != nil {
+			if current != nil && write.IsCurrent { // A change of the availability may have raised the current order.
+				write.record.Generation = max(write.record.Generation, current.GetCommitOrder()+1)
+			} else if current != nil && !write.IsTrashed {
 				write.record.Generation = max(write.record.Generation, getRaisedOrder(merged, versions, current.FirstCreatedAt))
 			}
 		default:
 			continue
 		}
-		write.WrittenAt = time.Unix(0, int64(order)).UTC()
+		write.WrittenAt = schema.DecodeTime(order)
 		writes = append(writes, write)
 	}
-	kinds := []WriteKind{WriteDelete, WriteAvailability, WriteRollback, WriteUpload, WritePurge}
-	slices.SortStableFunc(writes, func(a, b LostWrite) int { return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind) })
-	if len(writes) > 0 && writes[0].Kind == WriteDelete { // Without the trash, it removes the retained versions too.
-		trashRetention := writes[0].trashRetention
-		writes = slices.DeleteFunc(writes, func(write LostWrite) bool {
-			return write.Kind == WritePurge && trashRetention == 0 || write.Kind == WriteRollback
-		})
+	if isErased { // It removes the retained versions too.
+		writes = slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WritePurge || write.Kind == WriteRollback })
+	} else {
+		writes = append(writes, lost.listWrites(hasTrashedUpload)...)
 	}
-	return append(hides, writes...)
+	slices.SortStableFunc(writes, func(a, b LostWrite) int { return a.getRank() - b.getRank() })
+	return writes
+}
+
+// getRank puts the purge of a replaced version before the delete that would move it to the trash.
+func (w *LostWrite) getRank() int {
+	if w.Kind == WriteHide || w.Kind == WriteRestriction {
+		return -1
+	} else if w.Kind == WritePurge && !w.IsCurrent && w.record.Deletion.IsZero() {
+		return 0
+	}
+	return 1 + slices.Index([]WriteKind{WriteDelete, WriteAvailability, WriteUndelete, WriteRollback, WriteUpload, WritePurge}, w.Kind)
 }
 
 // locateFragments returns the record of a version that the catalog lacks, and the number of its homes that have their file.
@@ -203,51 +246,64 @@ func locateFragments(planner *videoPlanner, merged *mergedVersion) (record *vide
 	return record, presentCount
 }
 
-// ApplyWrites makes new writes of those of one video's Writes that isSelected accepts, and returns the ones that it has applied.
-// It compares the markers with the catalog again, and so omits each write that a client has superseded since the listing.
+// ApplyWrites makes new writes of those of one video's Writes that isSelected accepts, and returns the ones that it has applied. A write that
+// publishes content also selects the video's takedowns. Before each it compares the markers with the catalog again, and so omits what a client has superseded.
 func (s *Salvage) ApplyWrites(ctx context.Context, id string, isSelected func(*LostWrite) bool) (applied []LostWrite, err error) {
-	state, err := s.catalog.GetVideoState(ctx, id)
-	if err != nil {
-		return nil, err
-	}
 	evidence := s.evidence[id]
 	if len(evidence.notices) > 0 || evidence.takedownOrder > 0 { // The gateways have a purge hook.
 		s.catalog.EnablePurgeNotices(catalog.PurgeDelay)
 	}
+	for {
+		state, err := s.catalog.GetVideoState(ctx, id)
+		if err != nil {
+			return applied, err
+		}
+		writes := slices.DeleteFunc(s.listVideoWrites(ctx, state, evidence), func(write LostWrite) bool { return slices.ContainsFunc(applied, write.isSame) })
+		isPublishing := slices.ContainsFunc(writes, func(write LostWrite) bool { return !write.IsTakedown() && isSelected(&write) })
+		index := slices.IndexFunc(writes, func(write LostWrite) bool {
+			return isSelected(&write) || isPublishing && (write.Kind == WriteDelete || write.Kind == WriteAvailability)
+		})
+		if index < 0 {
+			return applied, nil
+		} else if err := s.applyWrite(ctx, &writes[index], state); err != nil {
+			return applied, fmt.Errorf("apply the %s: %w", writes[index].Kind, err)
+		}
+		applied = append(applied, writes[index])
+	}
+}
+
+func (w *LostWrite) isSame(other LostWrite) bool {
+	return w.Kind == other.Kind && w.Version == other.Version && w.WrittenAt.Equal(other.WrittenAt)
+}
+
+func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catalog.VideoState) (err error) {
 	var isUnchanged video.Precondition
 	if current := state.GetCurrent(); current != nil {
 		isUnchanged.IfMatch = current.GetPublicVersion().FormatEntityTag()
 	}
-	for _, write := range s.listVideoWrites(ctx, state, evidence) {
-		if !isSelected(&write) {
-			continue
-		} else if err := s.applyWrite(ctx, &write, isUnchanged); err != nil {
-			return applied, fmt.Errorf("apply the %s: %w", write.Kind, err)
-		}
-		applied = append(applied, write)
-	}
-	return applied, nil
-}
-
-func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, isUnchanged video.Precondition) (err error) {
 	switch write.Kind {
 	case WriteHide:
 		return s.catalog.HideDuringRebuild(ctx, write.ID, write.Patterns)
 	case WriteRestriction:
 		return s.restrictPatterns(ctx, write)
-	case WriteDelete:
-		return s.catalog.SalvageDelete(ctx, write.ID, isUnchanged, write.deletionOrder, write.trashRetention)
-	case WriteAvailability:
-		_, err = s.catalog.EditAvailability(ctx, write.ID, isUnchanged, func(availability *video.Availability) error {
-			*availability = write.record.Availability
-			return nil
-		})
+	case WriteDelete, WriteAvailability:
+		if write.erasureOrder > 0 {
+			return s.catalog.SalvageErasure(ctx, write.ID, isUnchanged, write.erasureOrder)
+		} else if _, err = s.catalog.ApplyRestrictions(ctx, write.ID, write.restrictions, s.catalog.GetRecoveredRetention()); err == nil {
+			err = s.recordOwnCommit(ctx, state)
+		}
+	case WriteUndelete:
+		if _, err = s.catalog.UndeleteVideo(ctx, write.ID, new(write.record.GetPublicVersion())); err == nil {
+			err = s.recordOwnCommit(ctx, state)
+		}
 	case WriteRollback:
-		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, catalog.RecoveredRetention)
+		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, s.catalog.GetRecoveredRetention())
 	case WritePurge:
 		_, err = s.catalog.PurgeRetainedVersions(ctx, write.ID, new(write.record.GetPublicVersion()), video.Precondition{})
-		if errors.Is(err, catalog.ErrVersionCurrent) {
-			return fmt.Errorf("%w: select the video's ID, so that the upload or rollback which replaced it is applied too, or delete the video", err)
+		if errors.Is(err, catalog.ErrVersionTrashed) && write.record.Deletion.IsZero() {
+			return s.catalog.PurgeVersions(ctx, *write.record)
+		} else if errors.Is(err, catalog.ErrVersionCurrent) || errors.Is(err, catalog.ErrVersionTrashed) {
+			return fmt.Errorf("%w: select the video's ID, so that the upload or rollback which replaced it is applied too, or erase the video", err)
 		}
 	case WriteUpload:
 		if write.FragmentCount < video.DataFragments {
@@ -256,4 +312,16 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, isUnchanged 
 		return s.catalog.SalvageVersion(ctx, *write.record, write.IsCurrent)
 	}
 	return err
+}
+
+// recordOwnCommit keeps the salvage's change of the current version from superseding the lost writes that follow it.
+func (s *Salvage) recordOwnCommit(ctx context.Context, previous *catalog.VideoState) error {
+	state, err := s.catalog.GetVideoState(ctx, previous.ID)
+	if err != nil {
+		return err
+	}
+	if before, current := previous.GetCurrent(), state.GetCurrent(); current != nil && (before == nil || before.Version == current.Version && video.IsLaterCommit(current.GetCommitOrder(), before.GetCommitOrder())) {
+		setEntry(&s.histories, state.ID, append(s.histories[state.ID], knownCommit{Record: &current.Record, keepsVersion: true}))
+	}
+	return nil
 }

@@ -2,13 +2,18 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
@@ -202,4 +207,162 @@ func TestSalvagedDeleteKeepsALaterLostUploadListed(t *testing.T) {
 			f.requireRevoked(deleted)
 		}
 	})
+}
+
+func (f *fixture) editAvailability(id string, edit func(*video.Availability)) {
+	_, err := f.catalog.EditAvailability(f.Context(), id, video.Precondition{}, func(availability *video.Availability) error {
+		edit(availability)
+		return nil
+	})
+	require.NoError(f, err)
+}
+
+func (f *fixture) setWithdrawn(id string, isWithdrawn bool) {
+	f.editAvailability(id, func(availability *video.Availability) { availability.IsWithdrawn = isWithdrawn })
+}
+
+func (f *fixture) setLicenseEnd(id string) {
+	f.editAvailability(id, func(availability *video.Availability) { availability.Until = time.Now().Add(1000 * time.Hour) })
+}
+
+func (f *fixture) trashVideo(id string) {
+	f.catalog.SetTrashRetention(24 * time.Hour)
+	defer f.catalog.SetTrashRetention(0)
+	f.deleteVideo(id)
+}
+
+func (f *fixture) undeleteVideo(id string) *video.Record {
+	restored, err := f.catalog.UndeleteVideo(f.Context(), id, nil)
+	require.NoError(f, err)
+	return &restored.Record
+}
+
+// salvageTakedowns is a separate run, whose writes must not supersede those of a later one.
+func (f *fixture) salvageTakedowns() {
+	salvage, _ := f.listLostWrites()
+	for _, write := range salvage.Writes {
+		// The purge of the last version that the catalog has needs the upload which replaced it.
+		if _, err := salvage.ApplyWrites(f.Context(), write.ID, (*LostWrite).IsTakedown); !errors.Is(err, catalog.ErrVersionTrashed) {
+			require.NoError(f, err)
+		}
+	}
+	time.Sleep(time.Second)
+}
+
+// salvageCase describes one video, which has two versions before its lost writes.
+type salvageCase struct {
+	before, lost, later string // names of writes
+	// expected is the current version by the number of its upload, or "trash" and the one that an undelete restores.
+	expected                    string
+	isWithdrawn, revokesOldLink bool
+}
+
+var salvageCases = []salvageCase{
+	{lost: "withdraw", expected: "2", isWithdrawn: true},
+	{before: "period", lost: "upload withdraw", expected: "3", isWithdrawn: true},
+	{lost: "rollback withdraw", expected: "1", isWithdrawn: true},
+	{lost: "withdraw", later: "upload", expected: "3", isWithdrawn: true},
+	{lost: "withdraw", later: "period", expected: "2", isWithdrawn: true},
+	{lost: "withdraw", later: "trash", expected: "trash 2", isWithdrawn: true},
+	{lost: "withdraw publish", expected: "2"},
+	{before: "withdraw", lost: "upload", later: "publish", expected: "3"},
+	{lost: "withdraw", later: "withdraw publish", expected: "2"},
+	{lost: "upload", later: "period", expected: "3"},
+	{lost: "rollback", later: "period", expected: "1"},
+	{lost: "upload", later: "rollback", expected: "1"},
+	{lost: "trash", expected: "trash 2"},
+	{lost: "trash", later: "period", expected: "trash 2"},
+	{lost: "trash", later: "rollback", expected: "trash 1"},
+	{lost: "trash", later: "upload", expected: "3", revokesOldLink: true},
+	{lost: "erase", later: "upload", expected: "3", revokesOldLink: true},
+	{lost: "erase", later: "period", expected: "absent"},
+	{lost: "withdraw trash", expected: "trash 2", isWithdrawn: true},
+	{lost: "withdraw trash upload", expected: "3", isWithdrawn: true, revokesOldLink: true},
+	{lost: "trash undelete", expected: "2"},
+	{lost: "trash", later: "trash undelete", expected: "2"},
+	{lost: "upload trash", expected: "trash 3"},
+	{lost: "upload upload trash", expected: "trash 4"},
+	{lost: "upload purge trash", expected: "trash 3"},
+	{lost: "upload", later: "trash", expected: "trash 2"},
+	{before: "erase", lost: "upload trash", expected: "trash 3"},
+	{before: "trash", lost: "undelete", expected: "2"},
+	{before: "trash", lost: "undelete withdraw", expected: "2", isWithdrawn: true},
+	{before: "trash", lost: "undelete upload", expected: "3"},
+	{before: "trash", lost: "undelete rollback", expected: "1"},
+	{before: "trash", lost: "undelete trash", expected: "trash 2"},
+	{before: "trash", lost: "undelete", later: "upload", expected: "3", revokesOldLink: true},
+}
+
+// runWrites appends the versions that it uploads to records.
+func (f *fixture) runWrites(id, names string, firstNode video.NodeID, records []*video.Record) []*video.Record {
+	for name := range strings.FieldsSeq(names) {
+		time.Sleep(time.Second)
+		map[string]func(){
+			"upload":   func() { records = append(records, f.uploadVideo(id, firstNode, 0)) },
+			"rollback": func() { f.rollBack(records[0]) },
+			"purge": func() {
+				require.NoError(f, f.catalog.RunRepeatableWrite(f.Context(), id, func(ctx context.Context) error { return f.catalog.PurgeVersion(ctx, records[1].Reference()) }))
+			},
+			"withdraw": func() { f.setWithdrawn(id, true) },
+			"publish":  func() { f.setWithdrawn(id, false) },
+			"period":   func() { f.setLicenseEnd(id) },
+			"trash":    func() { f.trashVideo(id) },
+			"erase":    func() { f.deleteVideo(id) },
+			"undelete": func() { f.undeleteVideo(id) },
+		}[name]()
+	}
+	return records
+}
+
+func (f *fixture) checkSalvageCase(id string, test salvageCase, records []*video.Record) {
+	var description string
+	current, err := f.catalog.GetVideo(f.Context(), id)
+	if errors.Is(err, kv.ErrNotFound) {
+		description = "trash "
+		current, err = f.catalog.UndeleteVideo(f.Context(), id, nil)
+	}
+	if errors.Is(err, kv.ErrNotFound) {
+		assert.Equal(f, test.expected, "absent", "%+v", test)
+		return
+	}
+	require.NoError(f, err)
+	number := 1 + slices.IndexFunc(records, func(record *video.Record) bool { return record.Version == current.Version })
+	assert.Equal(f, []any{test.expected, test.isWithdrawn}, []any{fmt.Sprint(description, number), current.Availability.IsWithdrawn}, "%+v", test)
+	if test.revokesOldLink {
+		_, err := f.catalog.GetVideoSince(f.Context(), id, records[1].CreatedAt)
+		assert.ErrorIs(f, err, kv.ErrNotFound, "%+v", test)
+	}
+}
+
+func TestSalvageKeepsTheRestrictionsOfBothHistories(t *testing.T) {
+	t.Parallel()
+	for name, salvage := range map[string]func(*fixture){
+		"at once":         (*fixture).salvageAll,
+		"takedowns first": func(f *fixture) { f.salvageTakedowns(); f.salvageAll() },
+		"before a rebuild": func(f *fixture) {
+			f.salvageAll()
+			f.recoverWithoutNodes(0, 0)
+			f.salvageAll()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				records := make([][]*video.Record, len(salvageCases))
+				runAll := func(firstNode video.NodeID, getNames func(salvageCase) string) {
+					for index, test := range salvageCases {
+						records[index] = f.runWrites(fmt.Sprint("video-", index), getNames(test), firstNode, records[index])
+					}
+				}
+				runAll(13, func(test salvageCase) string { return "upload upload " + test.before })
+				f.loseWrites(func() { runAll(1, func(test salvageCase) string { return test.lost }) })
+				runAll(13, func(test salvageCase) string { return test.later })
+				salvage(f)
+				for index, test := range salvageCases {
+					f.checkSalvageCase(fmt.Sprint("video-", index), test, records[index])
+				}
+			})
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
@@ -108,6 +109,8 @@ type coverage struct {
 	lastNodeID video.NodeID
 	// rosterLimit is the highest Limit of any roster.
 	rosterLimit video.NodeID
+	// retention is the longest of any roster.
+	retention time.Duration
 	// discardedLogs are those of earlier rebuilds.
 	discardedLogs cluster.DiscardedLogs
 	// rebuiltIncarnation and reservedIncarnation are the highest of any roster.
@@ -152,7 +155,7 @@ func measureCoverage(state *registry.RebuildState, registered []cluster.Node, re
 		others[node.ID] = node.Name
 	}
 	result := &coverage{
-		surveys: surveys, retired: retired, reservedIncarnation: roster.ReservedIncarnation,
+		surveys: surveys, retired: retired, reservedIncarnation: roster.ReservedIncarnation, retention: roster.Retention,
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
 		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.GetRebuiltIncarnation(),
 	}

@@ -57,6 +57,8 @@ type Marker struct {
 	IsMove bool `cbor:"31,keyasint,omitempty"`
 	// ReservingHistory, which only a log has, identifies a catalog that uses Incarnation. Such a marker describes no write.
 	ReservingHistory uint64 `cbor:"32,keyasint,omitempty"`
+	// TakedownActor, with TakedownAfter and IsTrash, is that of the delete.
+	TakedownActor *Actor `cbor:"33,keyasint,omitempty"`
 }
 
 // UsedRequest identifies a request whose further attempts must have no effect.

@@ -15,8 +15,13 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-// RecoveredRetention is how long a version that a rebuild or an adoption leaves replaced can be rolled back to.
+// RecoveredRetention is the least time for which a version that a rebuild or an adoption leaves replaced can be rolled back to.
 const RecoveredRetention = 7 * 24 * time.Hour
+
+// GetRecoveredRetention returns RecoveredRetention, or the longer one of the gateways that a NodeWatcher has seen, up to MaxTrashRetention.
+func (c *Catalog) GetRecoveredRetention() time.Duration {
+	return min(max(RecoveredRetention, c.GetKnownRetention()), MaxTrashRetention)
+}
 
 // SelectUnknownVersions returns those of references that have no upload intent, record, retirement
 // or tombstone. A version passes through these in the order of the reads, so none is missed.
@@ -49,7 +54,7 @@ func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.
 }
 
 // AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
-// becomes current if it was created after the current version, and is otherwise retained.
+// becomes current if it was created after the current version and the last delete, and is otherwise retained.
 func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {
 	return c.recordUnknownVersion(ctx, adopted, true)
 }
@@ -78,11 +83,15 @@ func (c *Catalog) restartDrainsOfHomes(ctx context.Context, record *video.Record
 func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
 	shard, reference := c.getShard(adopted.ID), adopted.Reference()
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
-		state, err := shard.readState(ctx, adopted.ID, adopted.Version)
+		state, err := shard.readInheritedState(ctx, adopted.ID)
+		if err == nil && (state.Current != nil || state.TrashOrder == 0) {
+			state, err = shard.readAllVersions(ctx, adopted.ID)
+		}
 		if err != nil {
 			return nil, err
 		}
-		next, err := state.prepareCommand(c.newCommand(ctx, videostate.Adopt{Record: adopted, MayBeCurrent: mayBeCurrent, RetainFor: RecoveredRetention}, video.Precondition{}))
+		action := videostate.Adopt{Record: adopted, MayBeCurrent: mayBeCurrent, RetainFor: c.GetRecoveredRetention()}
+		next, err := state.prepareCommand(c.newCommand(ctx, videostate.Recover{Adopt: action}, video.Precondition{}))
 		if next.change == nil {
 			return nil, err
 		}

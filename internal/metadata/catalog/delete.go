@@ -19,7 +19,7 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 	return c.DeleteVideoIf(ctx, id, video.Precondition{})
 }
 
-// SetTrashRetention makes deletes keep the versions for retention, once all nodes support that. Call it before any write.
+// SetTrashRetention makes deletes keep the versions for retention. Call it before any write.
 func (c *Catalog) SetTrashRetention(retention time.Duration) { c.trashRetention = retention }
 
 // GetTrashRetention returns the argument of SetTrashRetention, or 0.
@@ -31,10 +31,10 @@ func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition vid
 	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{TrashRetention: c.trashRetention}}).runDelete)
 }
 
-// SalvageDelete is DeleteVideoIf for a delete that retired nodes have recorded at order. It keeps
+// SalvageErasure is DeleteVideoIf for an erasure that retired nodes have recorded at order. It keeps
 // that order, so that their later uploads can still be salvaged.
-func (c *Catalog) SalvageDelete(ctx context.Context, id string, precondition video.Precondition, order uint64, trashRetention time.Duration) error {
-	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{TrashRetention: trashRetention, Order: order}}).runDelete)
+func (c *Catalog) SalvageErasure(ctx context.Context, id string, precondition video.Precondition, order uint64) error {
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{Order: order}}).runDelete)
 }
 
 type videoDelete struct {
@@ -104,11 +104,9 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 			return nil, err
 		}
 	}
-	if d.action.TrashRetention > 0 && state.TrashOrder == 0 { // An erasure would include the trash.
-		if isSupported, err := d.isUpgradeComplete(ctx); err != nil {
-			return nil, err
-		} else if !isSupported {
-			d.action.TrashRetention = 0
+	if d.action.TrashRetention > 0 && state.TrashOrder == 0 { // A node of v0.7.0 could not read the trash.
+		if err := d.CheckUpgradeComplete(ctx); err != nil {
+			return nil, fmt.Errorf("move video %q to the trash: %w", d.id, err)
 		}
 	}
 	// After a rebuild, a node that it did not read may have a version of the ID.

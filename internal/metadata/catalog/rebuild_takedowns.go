@@ -69,6 +69,9 @@ func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, s
 	}
 	marker := state.NewDeletionMarker(state.GetLastOrder(), state.TrashOrder > 0)
 	marker.TakedownAfter, marker.HasReservedIncarnations = batch.RebuiltIncarnation, true
+	if marker.IsTrash && state.Takedown != nil {
+		marker.TakedownActor = &state.Takedown.Deletion.Actor
+	}
 	return c.writeMarkers(ctx, MarkerBatch{VideoID: state.ID, Markers: []video.Marker{marker}})
 }
 

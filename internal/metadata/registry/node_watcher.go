@@ -105,8 +105,12 @@ func (w *NodeWatcher) reportState(state registryState) {
 	w.hasReported = true
 	w.registry.rosterLimit.Store(uint32(state.limit))
 	w.registry.SetFormatLevel(uint32(cluster.GetLowestFormatLevel(state.nodes)))
+	w.registry.retention.Store(int64(cluster.GetLongestRetention(state.nodes)))
 	w.report(state.nodes)
 }
+
+// GetKnownRetention returns the longest retention of the nodes that a NodeWatcher has last read, or 0.
+func (r *Registry) GetKnownRetention() time.Duration { return time.Duration(r.retention.Load()) }
 
 // GetFormatLevel returns the lowest level of the nodes that a NodeWatcher has last read, or 0.
 func (r *Registry) GetFormatLevel() uint32 { return r.formatLevel.Load() }

@@ -83,7 +83,7 @@ func (r *Registry) storeRegistration(ctx context.Context, node cluster.Node) (re
 			return nil, fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d: check --name and --data-dir; after a loss of the catalog, start the node again once the rebuild runs",
 				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
 		}
-		registered.FormatLevel = cluster.FormatLevel
+		registered.FormatLevel, registered.Retention = cluster.FormatLevel, node.Retention
 		registered.Address, registered.Zone, registered.AllowInjection = node.Address, node.Zone, node.AllowInjection
 		if registered == stored {
 			return nil, nil

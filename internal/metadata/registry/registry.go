@@ -24,6 +24,7 @@ type Registry struct {
 	shard       *kv.Shard // shard 0, which has all registrations
 	videos      Videos
 	formatLevel atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
+	retention   atomic.Int64
 	rosterLimit atomic.Uint32
 	// retiredNodes is replaced, never modified.
 	retiredNodes atomic.Pointer[cluster.RetiredNodes]

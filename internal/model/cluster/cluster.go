@@ -41,6 +41,8 @@ type Node struct {
 	Address string // host:port of the mutual TLS listener
 	// FormatLevel is that of the process.
 	FormatLevel uint8 `cbor:",omitempty"`
+	// Retention is how long a gateway keeps a replaced version.
+	Retention time.Duration `cbor:",omitempty"`
 	// The following fields apply to storage nodes only.
 	ID             video.NodeID
 	Zone           string
@@ -70,6 +72,14 @@ func GetLowestFormatLevel(nodes []Node) uint8 {
 		}
 	}
 	return level
+}
+
+// GetLongestRetention returns 0 unless a gateway has registered one.
+func GetLongestRetention(nodes []Node) (longest time.Duration) {
+	for index := range nodes {
+		longest = max(longest, nodes[index].Retention)
+	}
+	return longest
 }
 
 // IsInMaintenance reports whether now precedes MaintenanceEnd.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"maps"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -33,6 +34,8 @@ type Roster struct {
 	RebuiltIncarnation *uint64 `cbor:",omitempty"`
 	// ReservedIncarnation is the highest that a rebuild has announced as the next RebuiltIncarnation. Every later rebuild exceeds it.
 	ReservedIncarnation uint64 `cbor:",omitempty"`
+	// Retention is the last known GetLongestRetention, which a rebuild needs before any gateway has registered.
+	Retention time.Duration `cbor:",omitempty"`
 }
 
 // GetRebuiltIncarnation returns 0 for a roster without one.
@@ -48,6 +51,7 @@ func (r *Roster) Add(other Roster) {
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
 	r.ReservedIncarnation = max(r.ReservedIncarnation, other.ReservedIncarnation)
+	r.Retention = max(r.Retention, other.Retention)
 	r.AddRetired(other.Retired, other.GetRebuiltIncarnation())
 }
 

@@ -1,6 +1,7 @@
 package markerstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 			merged.LastNodeID, merged.AwaitsMarkers = max(stored.LastNodeID, roster.LastNodeID), roster.AwaitsMarkers && s.mayLackMarkers(&stored)
 			merged.Limit, merged.DiscardedLogs, merged.DiskCount = max(stored.Limit, roster.Limit), stored.DiscardedLogs.Merge(roster.DiscardedLogs), len(s.logs)
 			merged.ReservedIncarnation = max(stored.ReservedIncarnation, roster.ReservedIncarnation)
+			merged.Retention = cmp.Or(roster.Retention, stored.Retention)
 			return merged
 		}))
 	}

@@ -1,0 +1,54 @@
+package videostate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
+)
+
+// Recover is Adopt for a version that the catalog has lost, and so keeps the ID's restrictions: one that
+// precedes a delete goes to the trash. It needs all retained records, and Held.
+type Recover struct{ Adopt }
+
+func (a Recover) apply(t *transition) error {
+	if t.Current != nil && t.Current.Version == a.Record.Version || t.FindRetained(a.Record.Version) != nil {
+		return nil
+	}
+	// The current video has followed the last delete, unless it was undeleted or an earlier release has created it.
+	hasLaterVideo := t.Current != nil && schema.EncodeTime(t.Current.FirstCreatedAt) > max(t.GetLastOrder(), a.Record.GetMaxPlacementOrder())
+	if a.Record.GetCommitOrder() <= t.GetLastOrder() && (t.Current == nil || hasLaterVideo) {
+		a.addToTrash(t)
+		return nil
+	}
+	if a.Record.Availability = a.Record.Availability.Intersect(t.GetAvailability(t.Now)); t.Current != nil {
+		a.Record.Availability = t.Current.Availability
+	}
+	return a.Adopt.apply(t)
+}
+
+// addToTrash joins the version to the entry of its video. Without one it is an entry of its own.
+func (a Recover) addToTrash(t *transition) {
+	record, entries := a.Record, t.ListTrashEntries(t.Now)
+	record.FirstCreatedAt = cmp.Or(record.FirstCreatedAt, record.CreatedAt)
+	record.Generation, record.ExpiresAt = max(record.GetCommitOrder(), t.ErasureOrder+1), t.Now.Add(a.RetainFor)
+	record.Availability = record.Availability.Intersect(t.GetAvailability(t.Now))
+	record.Deletion = cmp.Or(record.Deletion, video.Deletion{DeletedAt: schema.DecodeTime(t.GetLastOrder())})
+	if index := slices.IndexFunc(entries, func(entry *video.Record) bool { return entry.FirstCreatedAt.Equal(record.FirstCreatedAt) }); index >= 0 {
+		if entry := *entries[index]; a.Record.Deletion.IsZero() || entry.CreatedAt.After(record.CreatedAt) {
+			record.Deletion, record.Generation = video.Deletion{}, max(min(record.Generation, entry.GetMaxPredecessorOrder()), t.ErasureOrder+1)
+		} else { // The version had replaced that of the entry.
+			record.Availability, record.Generation = record.Availability.Intersect(entry.Availability), max(record.Generation, entry.GetMaxPlacementOrder())
+			entry.Deletion, entry.Generation = video.Deletion{}, entry.Generation+1
+			t.replaceRetained(entry.Version, &entry)
+			t.Markers = []video.Marker{NewRecordMarker(&entry)}
+		}
+	}
+	t.replaceRetained(record.Version, &record)
+	t.Markers, t.Homes = slices.Insert(t.Markers, 0, NewRecordMarker(&record)), record.Homes[:]
+	if order := record.GetMaxPlacementOrder(); order > t.TrashOrder { // No move may raise its order above that of the delete.
+		t.TrashOrder, t.Markers = order, append(t.Markers, NewDeletionMarker(t.ID, order, true))
+	}
+	t.logChange(OperationAdopt, &record)
+}
