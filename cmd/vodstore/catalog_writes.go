@@ -21,10 +21,10 @@ func prepareWrites(ctx context.Context, store *catalog.Catalog, identity *creden
 	if err := markers.AttachOnce(ctx, store, identity); err != nil {
 		return err
 	}
-	return synchronizeClock(ctx, store, identity)
+	return synchronizeClock(ctx, store, identity, time.Now)
 }
 
-func synchronizeClock(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials) error {
+func synchronizeClock(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials, readWallClock func() time.Time) error {
 	nodes, err := store.ListNodes(ctx)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func synchronizeClock(ctx context.Context, store *catalog.Catalog, identity *cre
 		}
 		return addresses
 	}
-	clock := clustertime.New(clustertime.Config{Client: control.NewHTTPClient(identity.NewTLSConfig()), ListAddresses: listAddresses, ReadWallClock: time.Now})
+	clock := clustertime.New(clustertime.Config{Client: control.NewHTTPClient(identity.NewTLSConfig()), ListAddresses: listAddresses, ReadWallClock: readWallClock})
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	go clock.Run(ctx)

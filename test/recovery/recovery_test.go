@@ -160,6 +160,11 @@ func TestVersionsWithoutMarkersAreLeftToTheOperator(t *testing.T) {
 	}
 	require.Equal(t, "Purged 1 versions.\n", f.RequireCatalogCommand(t, "purge", purged.ID))
 	require.Contains(t, f.RequireCatalogCommand(t, "adopt", "--all"), "Adopted 2 versions.")
+	for _, record := range adopted { // The files do not have the period with which a first version was uploaded.
+		availability, err := f.client.GetAvailability(t.Context(), record.ID)
+		require.NoError(t, err)
+		require.Equal(t, record.ID != original.ID, availability.State == api.StateWithdrawn, record.ID)
+	}
 	f.expected = map[string]*api.Video{adopted[0].ID: adopted[0], adopted[1].ID: adopted[1]}
 	f.waitUntilRecovered(0)
 	f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.listCopies(purged)) })
