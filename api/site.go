@@ -15,7 +15,7 @@ const (
 type Site struct {
 	ClusterID string   `json:"cluster_id"`
 	Role      SiteRole `json:"role"`
-	// Epoch increases with each promotion, and Revision with each change of the site.
+	// Epoch increases with each promotion that does not cancel a demotion, and Revision with each change of the site.
 	Epoch    uint64 `json:"epoch"`
 	Revision int64  `json:"revision"`
 	// Incarnation changes when the cluster is installed again, recovers its catalog, or begins to follow a primary.

@@ -123,21 +123,28 @@ func (m *Mirror) attach(ctx context.Context) (source, target *api.Site, err erro
 	}
 	update := api.StandbyUpdate{Revision: target.Revision, PrimaryID: source.ClusterID, Epoch: max(source.Epoch, target.Epoch), LeaseSeconds: m.Lease.Seconds(), IsMerged: m.TakesOver}
 	isFollowing := target.Role == api.RoleStandby && target.PeerID == source.ClusterID
+	// Only a site that has followed the other names it, which decides between equal epochs.
+	namesSource, namesTarget := target.PeerID == source.ClusterID, source.PeerID == target.ClusterID
 	switch {
 	case source.ClusterID == target.ClusterID:
 		return nil, nil, refusalError{fmt.Errorf("the source and the target are both cluster %s", source.ClusterID)}
-	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && target.Epoch > source.Epoch:
+	case target.Role == api.RolePrimary && namesSource && (target.Epoch > source.Epoch || target.Epoch == source.Epoch && !namesTarget):
 		return nil, nil, m.fenceSource(ctx, source, target)
-	case target.Role == api.RolePrimary && target.PeerID == source.ClusterID && source.Role == api.RoleStandby && source.PeerID == target.ClusterID:
+	case target.Role == api.RolePrimary && namesSource && source.Role == api.RoleStandby && namesTarget:
 		return nil, nil, m.reportDemotion(ctx, source, target)
 	case isFollowing && !target.NeedsMerge && (source.Role == api.RolePrimary || source.NeedsMerge): // A demoted source completes a planned switch.
 	case source.Role != api.RolePrimary:
 		return nil, nil, refusalError{fmt.Errorf("the source, cluster %s, is a standby: mirror its primary, or promote it", source.ClusterID)}
-	case source.PeerID == target.ClusterID && (target.Role == api.RoleStandby || source.Epoch > target.Epoch):
+	case isFollowing: // Its promotion was reverted, and it has writes to merge.
+	case namesTarget && (target.Role == api.RoleStandby || source.Epoch > target.Epoch || source.Epoch == target.Epoch && !namesSource):
 		update.CurrentAt = getPromotionTime(source, target)
 		if target.Role == api.RolePrimary {
 			update.LeaseSeconds = cmp.Or(update.LeaseSeconds, source.LeaseSeconds)
 		}
+	case (namesSource || namesTarget) && target.Role == api.RolePrimary && !m.TakesOver:
+		return nil, nil, refusalError{fmt.Errorf(
+			"clusters %s and %s have mirrored each other, and both are primaries, with the epochs %d and %d: run vodstore site demote on one, and mirror the other to it",
+			source.ClusterID, target.ClusterID, source.Epoch, target.Epoch)}
 	default:
 		if update.IsMerged = true; target.Revision > 0 { // The checkpoints of its earlier roles must not apply.
 			update.Epoch = max(source.Epoch, target.Epoch+1)

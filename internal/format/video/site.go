@@ -24,7 +24,7 @@ func (v Version) IsSibling(other Version) bool {
 // Site is the role of a cluster among those that mirror one library. The zero value is a primary. It is a stored format.
 type Site struct {
 	IsStandby bool `cbor:"1,keyasint,omitempty"`
-	// Epoch increases with each promotion.
+	// Epoch increases with each promotion, except one that only cancels a demotion.
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
 	// PeerID is the cluster that a standby follows, or that a primary has followed until its promotion.
 	PeerID string `cbor:"3,keyasint,omitempty"`
@@ -49,15 +49,22 @@ type Site struct {
 	BaseIncarnation uint64 `cbor:"13,keyasint,omitempty"`
 	// IsPeerSettled means that the peer of a promoted site has followed it since, or was given up.
 	IsPeerSettled bool `cbor:"14,keyasint,omitempty"`
+	// IsDemotedManually means that no mirror has told a former primary of a successor.
+	IsDemotedManually bool `cbor:"15,keyasint,omitempty"`
 }
 
 // AwaitsMerge reports whether the site is a primary whose predecessor may have writes that it lacks.
-func (s Site) AwaitsMerge() bool { return !s.IsStandby && s.PeerID != "" && !s.IsPeerSettled }
+func (s Site) AwaitsMerge() bool {
+	return !s.IsStandby && (s.PeerID != "" || s.IsUnmerged) && !s.IsPeerSettled
+}
 
 // Promote returns the state of a standby that becomes the primary at now.
 func (s Site) Promote(now, mirroredUntil time.Time) Site {
+	if !s.IsDemotedManually { // Otherwise a standby that is promoted later must still have the higher epoch.
+		s.Epoch++
+	}
 	return Site{
-		Epoch: s.Epoch + 1, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease, IsUnmerged: s.NeedsMerge,
+		Epoch: s.Epoch, PeerID: s.PeerID, Since: now.UTC(), MirroredUntil: mirroredUntil.UTC(), Lease: s.Lease, IsUnmerged: s.NeedsMerge,
 		BaseEpoch: s.BaseEpoch, BaseIncarnation: s.BaseIncarnation, IsPeerSettled: s.IsPeerSettled,
 	}
 }

@@ -163,7 +163,7 @@ func (u *upload) write(ctx context.Context, source io.ReaderAt, parse func() (*m
 		return err
 	}
 
-	u.record.SHA256, u.record.CreatedAt = sum, time.Now()
+	u.record.SHA256, u.record.CreatedAt = sum, u.Catalog.Now()
 	u.record.Duration, u.record.SegmentCount = u.manifest.Duration(), u.manifest.SegmentCount()
 	u.record.ObjectCount, u.record.FragmentBytes = len(u.manifest.Objects), int64(len(u.encodedManifest))
 	for _, object := range u.manifest.Objects {

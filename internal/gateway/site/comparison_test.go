@@ -4,14 +4,18 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cli/standby"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // startLibrary uploads videoCount videos, and returns a mirror without faults whose mean round trip is 80 ms.
@@ -136,6 +140,138 @@ func TestDelayedFirstCopyUndoesNoTakedown(t *testing.T) {
 			result, isCommitted, err := s.standby.applySnapshot(ctx, delayed, 0, sibling)
 			require.NoError(t, err)
 			require.True(t, result.IsSuperseded && !isCommitted, takedown)
+		})
+	}
+}
+
+func TestStandbyRecordsTheTakedownsOfAVideoThatItHasNeverHad(t *testing.T) {
+	for _, isFirstCopy := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s, mirror := startLibrary(t, 3)
+			if mirror.MaxPendingCount = 1; !isFirstCopy {
+				runMirror(t, mirror)
+			}
+			for _, id := range videoIDs {
+				s.writeAll(s.primary, id, "upload", "hide", "withdraw", "delete")
+			}
+			runMirror(t, mirror)
+			s.promoteStandby()
+			for _, id := range videoIDs {
+				state, err := s.standby.catalog.GetVideoState(t.Context(), id)
+				require.NoError(t, err)
+				require.Positive(t, state.TrashOrder)
+				require.Len(t, state.DenyList.Entries, 1)
+				s.writeAll(s.standby, id, "upload")
+				require.Contains(t, s.describeVideo(s.standby, id), "IsWithdrawn:true")
+			}
+		})
+	}
+}
+
+func (s *simulation) writeAll(site *modelSite, id string, kinds ...string) {
+	for _, kind := range kinds {
+		time.Sleep(time.Second)
+		_, err := s.writeRandomly(site, id, kind)
+		require.NoError(s, err)
+	}
+}
+
+func TestTakeOverAppliesAnEarlierDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 0)
+		s.writeAll(s.primary, "a", "upload", "delete")
+		s.writeAll(s.standby, "a", "upload")
+		s.writeAll(s.standby, "b", "upload")
+		mirror.TakesOver = true
+		runMirror(t, mirror)
+		require.Equal(t, "absent", s.describeVideo(s.standby, "a"))
+		require.Contains(t, s.describeVideo(s.standby, "b"), "IsWithdrawn:false")
+	})
+}
+
+// No purge on the primary could name it.
+func TestStandbyServesNoVersionThatThePrimaryLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 1)
+		runMirror(t, mirror)
+		s.promoteStandby()
+		s.writeAll(s.primary, "video-0", "upload", "upload")
+		mirror.Source, mirror.Target, mirror.TakesOver = mirror.Target, mirror.Source, true
+		runMirror(t, mirror)
+		s.requireEqualSites("video-0")
+		trash, err := s.primary.catalog.ListTrash(t.Context(), catalog.TrashQuery{}, 10)
+		require.NoError(t, err)
+		require.Len(t, trash, 2)
+	})
+}
+
+func TestMirrorCopiesAgainWhatTheStandbyCannotRead(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const id = "video-0"
+			s, mirror := startLibrary(t, 1)
+			defer s.stop()
+			s.writeAll(s.primary, id, "upload", "publish", "hide", "withdraw")
+			runMirror(t, mirror)
+			for _, upload := range s.uploads[id] {
+				s.standby.lostVersions.Store(s.findServedVersion(s.standby, upload).Reference(), true)
+			}
+			if mirror.Compares = !follows; follows {
+				s.followInBackground(mirror)
+				time.Sleep(time.Minute)
+			} else {
+				runMirror(t, mirror)
+			}
+			s.requireEqualSites(id)
+			state, err := s.standby.catalog.GetVideoState(t.Context(), id)
+			require.NoError(t, err)
+			require.Len(t, state.Versions, 2)
+			for _, version := range state.Versions {
+				_, isLost := s.standby.lostVersions.Load(version.Reference())
+				require.False(t, isLost)
+			}
+		})
+	}
+}
+
+// forgetDeletes advances both clocks beyond the retention of the site's trash, and of its records of deletes.
+func (s *simulation) forgetDeletes(site *modelSite) {
+	trash, err := site.catalog.ListTrash(s.Context(), catalog.TrashQuery{}, 10)
+	require.NoError(s, err)
+	require.NoError(s, site.catalog.PurgeVersions(s.Context(), *trash[0]))
+	for _, advanced := range []*modelSite{s.primary, s.standby} {
+		advanced.catalog.SetClock(func() time.Time { return time.Now().Add(catalog.DeletionRetention + time.Hour) })
+	}
+	for _, shard := range site.catalog.Shards {
+		_, err := shard.Txn(s.Context()).Then(clientv3.OpDelete(schema.DeletionPrefix, clientv3.WithPrefix())).Commit()
+		require.NoError(s, err)
+	}
+}
+
+func TestMirrorServesNoVideoWhoseDeleteIsForgotten(t *testing.T) {
+	for _, deleter := range []string{"primary", "promoted", "promoted by v0.8.0", "former"} {
+		t.Run(deleter, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, mirror := startLibrary(t, 2)
+				defer s.stop()
+				runMirror(t, mirror)
+				site := s.primary
+				if deleter != "primary" {
+					s.omitsBases = deleter == "promoted by v0.8.0"
+					s.promoteStandby()
+					mirror.Source, mirror.Target = mirror.Target, mirror.Source
+				}
+				if strings.HasPrefix(deleter, "promoted") {
+					site = s.standby
+				}
+				s.writeAll(site, "video-0", "delete")
+				s.forgetDeletes(site)
+				runMirror(t, mirror)
+				for _, site := range []*modelSite{s.primary, s.standby} {
+					require.Empty(t, s.readPermissions(site, "video-0"), site.clusterID)
+					require.NotEmpty(t, s.readPermissions(site, "video-1"), site.clusterID)
+				}
+			})
 		})
 	}
 }

@@ -54,20 +54,23 @@ func (s *simulation) demoteSite(site *modelSite, update api.StandbyUpdate) {
 
 // mirrorVideo stores the checkpoint too, from which a promotion tells the mirrored writes.
 func (s *simulation) mirrorVideo(copiesBytes bool) {
-	state, err := s.standby.catalog.GetSite(s.Context())
-	require.NoError(s, err)
 	s.sendSnapshot(s.primary, s.standby, false, copiesBytes)
-	progress := &api.MirrorProgress{SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: s.primary.catalog.Now(), TakedownsAt: s.standby.catalog.Now()}
-	if copiesBytes {
-		progress.CaughtUpAt = progress.SourceTime
-	}
-	require.NoError(s, errors.Join(s.standby.local.PutMirrorProgress(s.Context(), progress), s.primary.local.PutMirrorProgress(s.Context(), progress)))
-	if copiesBytes {
+	if s.storeCheckpoint(copiesBytes); copiesBytes {
 		s.requireEqualSites(s.ids[0])
 	}
 }
 
-// runHistory takes steps that are separated by commas: a write of the primary, `mirror`, `mirror-settings`, `wait`,
+func (s *simulation) storeCheckpoint(hasCaughtUp bool) {
+	state, err := s.standby.catalog.GetSite(s.Context())
+	require.NoError(s, err)
+	progress := &api.MirrorProgress{SourceID: s.primary.clusterID, TargetID: s.standby.clusterID, Epoch: state.Epoch, ShardCount: 1, SourceTime: s.primary.catalog.Now(), TakedownsAt: s.standby.catalog.Now()}
+	if hasCaughtUp {
+		progress.CaughtUpAt = progress.SourceTime
+	}
+	require.NoError(s, errors.Join(s.standby.local.PutMirrorProgress(s.Context(), progress), s.primary.local.PutMirrorProgress(s.Context(), progress)))
+}
+
+// runHistory takes steps that are separated by commas: a write of the primary, `mirror`, `mirror-settings`, `checkpoint`, `wait`,
 // `promote`, then writes after `former` or `promoted`, and `failback`. `promote-former` fences and promotes the former
 // primary before its merge, which exchanges the two names. It runs one step at a time, so it is deterministic.
 func (s *simulation) runHistory(history string) {
@@ -83,6 +86,8 @@ func (s *simulation) runHistory(history string) {
 			time.Sleep(time.Minute)
 		case "promote":
 			partition = s.promoteStandby()
+		case "checkpoint":
+			s.storeCheckpoint(true)
 		case "promote-former":
 			s.primary, s.standby = s.standby, s.primary
 			s.demoteSite(s.standby, api.StandbyUpdate{})
@@ -147,6 +152,17 @@ func TestSeededHistoriesOfOneVideo(t *testing.T) {
 	}
 }
 
+func TestSeededHistoriesAfterAPromotionByV080(t *testing.T) {
+	for seed := range uint64(*historyCount / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testHistory(t, seed, func(s *simulation) string {
+				s.omitsBases = true
+				return s.generateHistory()
+			})
+		})
+	}
+}
+
 var clockSkews = []time.Duration{40 * time.Second, -40 * time.Second, 3 * time.Hour, -3 * time.Hour, 3 * time.Second, -3 * time.Second}
 
 // setClockSkew puts the clock of the first primary ahead of the other.
@@ -208,7 +224,6 @@ func TestFailbackKeepsARepeatedTakedownOfTheFormerPrimary(t *testing.T) {
 	}
 }
 
-// The former primary's expiry of a version is recorded like a purge.
 func TestFailbackDestroysNoVersionToWhichThePrimaryHasRolledBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation(t, 0, videoIDs[:1])
@@ -230,5 +245,52 @@ func TestFailbackKeepsWritesAndTakedowns(t *testing.T) {
 		"publication of a purged version":      "upload, mirror, upload, purge, delete, wait, mirror, promote, promoted undelete, promoted release, failback",
 	} {
 		t.Run(name, func(t *testing.T) { testHistory(t, 0, func(*simulation) string { return history }) })
+	}
+}
+
+func TestResultOfAFailbackDependsOnNoClock(t *testing.T) {
+	for name, expected := range map[string]struct {
+		history, current string
+		versionCount     int
+		hasConflict      bool
+	}{
+		"unmirrored upload":               {"upload, mirror, upload, promote", "v1 IsWithdrawn:false", 2, false},
+		"rollback to an expired version":  {"upload, mirror, upload, mirror, rollback, promote, promoted expire", "v0 IsWithdrawn:false", 2, false},
+		"expiry of a rollback's target":   {"upload, mirror, upload, mirror, promote, promoted rollback, former expire", "v0 IsWithdrawn:false", 2, false},
+		"undelete before the checkpoint":  {"upload, mirror, delete, mirror, undelete, wait, checkpoint, promote", "v0 IsWithdrawn:false", 1, false},
+		"pending delete":                  {"upload, mirror, delete, wait, checkpoint, promote", "absent", 0, false},
+		"pending withdrawal":              {"upload, mirror, withdraw, wait, checkpoint, promote", "v0 IsWithdrawn:true", 1, false},
+		"pending repeated withdrawal":     {"upload, withdraw, mirror, withdraw, wait, checkpoint, promote, promoted release", "v0 IsWithdrawn:true", 1, true},
+		"release after a planned switch":  {"upload, withdraw, withdraw, mirror, promote, promoted release", "v0 IsWithdrawn:false", 1, false},
+		"undelete after a planned switch": {"upload, mirror, delete, delete, mirror, promote, promoted undelete", "v0 IsWithdrawn:false", 1, false},
+		"delete beside an overwrite":      {"upload, mirror, delete, promote, promoted upload", "v1 IsWithdrawn:false", 1, true},
+		"withdrawal of a new video":       {"upload, withdraw, promote, promoted upload", "v1 IsWithdrawn:true", 2, true},
+		"replaced before its copy":        {"upload, upload, mirror, promote, promoted rollback", "v0 IsWithdrawn:false", 2, false},
+		"purge of an uncopied version":    {"upload, upload, mirror, promote, promoted purge", "v1 IsWithdrawn:false", 1, false},
+		"rollback beside a purge":         {"upload, mirror, upload, mirror, promote, promoted purge, former rollback", "v0 IsWithdrawn:true", 2, true},
+	} {
+		for _, skew := range []time.Duration{0, 3 * time.Hour, -3 * time.Hour} {
+			t.Run(fmt.Sprint(name, " ", skew), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := newSimulation(t, 0, videoIDs[:1])
+					defer s.stop()
+					s.setClockSkew(skew)
+					s.runHistory(expected.history + ", failback")
+					require.Contains(t, s.describeVideo(s.primary, s.ids[0]), expected.current)
+					require.Len(t, s.describeVersions(s.primary, s.ids[0]), expected.versionCount)
+					require.Equal(t, expected.hasConflict, (&partition{simulation: s, promoted: s.primary}).hasConflict(s.ids[0]))
+				})
+			})
+		}
+	}
+}
+
+func TestFailbackPublishesNoFileOfAVersionThatThePublishHasNotSeen(t *testing.T) {
+	for _, writes := range []string{"promoted upload, promoted rollback, former publish", "former upload, former rollback, promoted publish"} {
+		for seed := range uint64(12) { // The seed selects the files.
+			t.Run(fmt.Sprint(writes, " ", seed), func(t *testing.T) {
+				testHistory(t, seed, func(*simulation) string { return "upload, hide, hide, mirror, promote, " + writes + ", failback" })
+			})
+		}
 	}
 }

@@ -51,6 +51,8 @@ type simulation struct {
 	stopMirrors      context.CancelFunc
 	// maxPendingCount is 1 in the schedules that need the backlog.
 	maxPendingCount int
+	// omitsBases makes a promotion that of v0.8.0.
+	omitsBases bool
 
 	uploads   map[string][]*video.Record
 	timelines map[string][]*period

@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -186,9 +187,27 @@ func (m *Monitor) updateLease(known *knownState) context.Context {
 	return m.leaseContext
 }
 
-// CheckWritable spares a client the transfer of a write that the catalog would refuse.
+// CheckWritable refuses a write that the catalog would refuse later. During a rebuild, in which the catalog
+// accepts every takedown, it applies the last role that the gateway has read, or else that of the backup.
 func (m *Monitor) CheckWritable(ctx context.Context) error {
-	if known := m.known.Load(); known != nil && known.IsStandby && m.Refresh(ctx) == nil && m.known.Load().IsStandby {
+	known := m.known.Load()
+	if known != nil && !known.IsStandby {
+		return nil
+	}
+	var isStandby bool
+	switch err := m.Refresh(ctx); {
+	case err == nil:
+		isStandby = m.known.Load().IsStandby
+	case !errors.Is(err, registry.ErrRebuilding): // The write has its own check.
+	case known != nil:
+		isStandby = true
+	default:
+		restored, err := m.catalog.GetRestoredSite(ctx)
+		if isStandby = restored.IsStandby; err != nil {
+			return err
+		}
+	}
+	if isStandby {
 		return catalog.ErrStandby
 	}
 	return nil

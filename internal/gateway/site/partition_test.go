@@ -37,10 +37,13 @@ type partition struct {
 
 func (s *simulation) promoteStandby() *partition {
 	promotedAt := map[*modelSite]time.Time{s.primary: s.primary.catalog.Now(), s.standby: s.standby.catalog.Now()}
-	site, err := s.standby.local.GetSite(s.Context(), false)
-	require.NoError(s, err)
-	_, err = s.standby.local.PromoteSite(s.Context(), site.Revision)
-	require.NoError(s, err)
+	if s.standby.promote(s.T); s.omitsBases {
+		_, err := s.standby.catalog.EditSite(s.Context(), func(state *catalog.SiteState) error {
+			state.BaseEpoch = 0
+			return nil
+		})
+		require.NoError(s, err)
+	}
 	s.logStep("%s is promoted", s.standby.clusterID)
 	p := &partition{
 		simulation: s, uploadCounts: map[string]int{}, promotedIndexes: map[string]int{}, former: s.primary, promoted: s.standby, promotedAt: promotedAt,

@@ -122,7 +122,7 @@ func getLeaseEnd(list []api.MirrorProgress, clusterID string, state *catalog.Sit
 
 // mayPeerAcceptWrites reports whether the site was promoted, and no mirror has seen its predecessor as a standby since.
 func mayPeerAcceptWrites(list []api.MirrorProgress, state *catalog.SiteState) bool {
-	return state.AwaitsMerge() && !slices.ContainsFunc(list, func(progress api.MirrorProgress) bool {
+	return state.AwaitsMerge() && state.PeerID != "" && !slices.ContainsFunc(list, func(progress api.MirrorProgress) bool {
 		return progress.TargetID == state.PeerID && progress.Epoch >= state.Epoch || progress.SourceID == state.PeerID && progress.IsSourceDemoted && progress.Epoch+1 >= state.Epoch
 	})
 }

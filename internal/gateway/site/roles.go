@@ -181,6 +181,7 @@ func (s *Server) applyUpdate(state *catalog.SiteState, update *api.StandbyUpdate
 	if !state.IsStandby {
 		standbys := selectActiveMirrors(list, s.clusterID, state)
 		state.Site = state.Demote(s.catalog.Now())
+		state.IsDemotedManually = true
 		// Without a report of the promotion, a standby may have been promoted at any time since its last checkpoint.
 		if latest := selectLatestMirror(standbys); update.PrimaryID == "" && latest != nil {
 			update.CurrentAt = cmp.Or(update.CurrentAt, findLatestTime([]mirror{latest}, getSourceTime))
@@ -195,7 +196,7 @@ func (s *Server) applyUpdate(state *catalog.SiteState, update *api.StandbyUpdate
 	}
 	state.PeerID, state.Epoch, state.NeedsMerge = cmp.Or(update.PrimaryID, state.PeerID), max(state.Epoch, update.Epoch), state.NeedsMerge && !update.IsMerged
 	state.Lease, state.IsPeerSettled = cmp.Or(lease, state.Lease, DefaultLease), state.IsPeerSettled && state.NeedsMerge && update.PrimaryID == ""
-	if !state.NeedsMerge {
+	if state.IsDemotedManually = state.IsDemotedManually && state.NeedsMerge && update.PrimaryID == ""; !state.NeedsMerge {
 		state.BaseEpoch, state.BaseIncarnation = 0, 0
 	}
 }
@@ -263,7 +264,7 @@ func (s *Server) recordStandby(ctx context.Context, known *catalog.SiteState, pr
 
 // settlePeer ends the wait of a promoted site for the failback of clusterID.
 func (s *Server) settlePeer(ctx context.Context, known *catalog.SiteState, clusterID string) error {
-	if !known.AwaitsMerge() || known.PeerID != clusterID {
+	if !known.AwaitsMerge() || cmp.Or(known.PeerID, clusterID) != clusterID {
 		return nil
 	}
 	state, err := s.catalog.EditSite(ctx, func(state *catalog.SiteState) error {

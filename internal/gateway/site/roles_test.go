@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/standby"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 func runMirror(t *testing.T, mirror *standby.Mirror) {
@@ -33,6 +34,28 @@ func (s *modelSite) getSite(t *testing.T) *api.Site {
 	site, err := s.local.GetSite(t.Context(), true)
 	require.NoError(t, err)
 	return site
+}
+
+func (s *modelSite) demoteManually(t *testing.T) {
+	_, err := s.local.DemoteSite(t.Context(), api.StandbyUpdate{Revision: s.getSite(t).Revision})
+	require.NoError(t, err)
+}
+
+func (s *modelSite) promote(t *testing.T) {
+	_, err := s.local.PromoteSite(t.Context(), s.getSite(t).Revision)
+	require.NoError(t, err)
+}
+
+// cancelSwitch demotes and promotes the site. v0.8.0 raises the epoch with that.
+func (s *modelSite) cancelSwitch(t *testing.T, raisesEpoch bool) {
+	s.demoteManually(t)
+	time.Sleep(2 * time.Second)
+	_, err := s.catalog.EditSite(t.Context(), func(state *catalog.SiteState) error {
+		state.IsDemotedManually = !raisesEpoch
+		return nil
+	})
+	require.NoError(t, err)
+	s.promote(t)
 }
 
 func (s *modelSite) describeHealth(t *testing.T) string {
@@ -91,8 +114,7 @@ func TestHealthOfAPromotedSiteReportsItsPredecessor(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, mirror := startLibrary(t, 1)
 			if runMirror(t, mirror); end == "planned switch" {
-				_, err := s.primary.local.DemoteSite(t.Context(), api.StandbyUpdate{Revision: s.primary.getSite(t).Revision})
-				require.NoError(t, err)
+				s.primary.demoteManually(t)
 				runMirror(t, mirror)
 			}
 			if s.promoteStandby(); end != "planned switch" {
@@ -122,8 +144,7 @@ func TestFormerPrimaryGetsTheLeaseOfItsMirror(t *testing.T) {
 			s.promoteStandby()
 			promotedAt := time.Now()
 			if time.Sleep(10 * time.Minute); isManual {
-				_, err := s.primary.local.DemoteSite(t.Context(), api.StandbyUpdate{Revision: s.primary.getSite(t).Revision})
-				require.NoError(t, err)
+				s.primary.demoteManually(t)
 			} else {
 				_, err := mirror.Run(t.Context())
 				require.ErrorContains(t, err, "has been promoted")
@@ -134,23 +155,65 @@ func TestFormerPrimaryGetsTheLeaseOfItsMirror(t *testing.T) {
 }
 
 func TestCancelledSwitchKeepsTheLeaseAndTheCheckpoint(t *testing.T) {
+	for _, raisesEpoch := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, mirror := startLibrary(t, 20)
+			defer s.stop()
+			mirror.Lease, mirror.MaxPendingCount = 10*time.Second, 1
+			s.followInBackground(mirror)
+			time.Sleep(2 * time.Minute)
+			s.primary.cancelSwitch(t, raisesEpoch)
+			for range 200 {
+				time.Sleep(100 * time.Millisecond)
+				site := s.standby.getSite(t)
+				require.True(t, site.ServesUntil.After(site.Time), "the lease has ended: %+v", site)
+				require.Empty(t, site.Mirrors[0].Phase)
+			}
+		})
+	}
+}
+
+// writeOnFormerPrimary overwrites, deletes and withdraws one video each of startLibrary.
+func (s *simulation) writeOnFormerPrimary(p *partition) {
+	for index, kind := range []string{"upload", "delete", "withdraw"} {
+		s.ids = append(s.ids, fmt.Sprint("video-", index))
+		p.write(p.former, s.ids[index], kind)
+	}
+	p.recordStates()
+}
+
+func TestFailbackAfterARevertedSwitch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, mirror := startLibrary(t, 20)
+		s, mirror := startLibrary(t, 3)
 		defer s.stop()
-		mirror.Lease, mirror.MaxPendingCount = 10*time.Second, 1
-		s.followInBackground(mirror)
-		time.Sleep(2 * time.Minute)
-		demoted, err := s.primary.local.DemoteSite(t.Context(), api.StandbyUpdate{Revision: s.primary.getSite(t).Revision})
-		require.NoError(t, err)
-		time.Sleep(2 * time.Second)
-		_, err = s.primary.local.PromoteSite(t.Context(), demoted.Revision)
-		require.NoError(t, err)
-		for range 200 {
-			time.Sleep(100 * time.Millisecond)
-			site := s.standby.getSite(t)
-			require.True(t, site.ServesUntil.After(site.Time), "the lease has ended: %+v", site)
-			require.Empty(t, site.Mirrors[0].Phase)
-		}
-		require.EqualValues(t, 1, s.standby.getSite(t).Epoch)
+		runMirror(t, mirror)
+		s.primary.demoteManually(t)
+		p := s.promoteStandby()
+		p.former, p.promoted = p.promoted, p.former
+		s.writeOnFormerPrimary(p)
+		s.standby.demoteManually(t)
+		s.primary.promote(t)
+		runMirror(t, mirror)
+		p.checkFailback()
 	})
+}
+
+func TestFailoverAfterCancelledSwitches(t *testing.T) {
+	for _, raisesEpochs := range [][]bool{{false}, {false, false}, {true}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, mirror := startLibrary(t, 3)
+			defer s.stop()
+			runMirror(t, mirror)
+			for _, raisesEpoch := range raisesEpochs {
+				s.primary.cancelSwitch(t, raisesEpoch)
+			}
+			p := s.promoteStandby()
+			s.writeOnFormerPrimary(p)
+			_, err := mirror.Run(t.Context())
+			require.ErrorContains(t, err, "has been promoted")
+			mirror.Source, mirror.Target = mirror.Target, mirror.Source
+			runMirror(t, mirror)
+			p.checkFailback()
+		})
+	}
 }

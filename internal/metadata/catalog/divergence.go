@@ -114,9 +114,9 @@ func (m *mirroring) loadDivergence(ctx context.Context, site video.Site) (*video
 		}
 	case hasBases(site, incarnation):
 		err = m.shard.startDivergence(ctx, stored, site, local)
-	case stored.Epoch != site.Epoch:
+	case stored.Epoch != max(1, site.Epoch):
 		stored.Divergence = videostate.EstimateDivergence(local, former, site)
-		stored.Epoch, stored.Incarnation = site.Epoch, incarnation
+		stored.Epoch, stored.Incarnation = max(1, site.Epoch), incarnation
 	}
 	return local, err
 }

@@ -307,7 +307,7 @@ func (m *mirroring) resolveTarget(ctx context.Context, site video.Site) (*videos
 		return nil, err
 	}
 	merged, conflicts := videostate.Merge(videostate.MergeInput{
-		Local: local, Former: &m.Source.Snapshot, Divergence: &m.divergence.Divergence, MayLackDeletes: m.Now().Sub(site.Since) > MaxMirrorGap,
+		Local: local, Former: &m.Source.Snapshot, Divergence: &m.divergence.Divergence, MayLackDeletes: !site.Since.IsZero() && m.Now().Sub(site.Since) > MaxMirrorGap,
 	})
 	m.addConflicts(conflicts...)
 	return merged, nil
@@ -327,7 +327,7 @@ func (m *mirroring) prepareGuard(ctx context.Context) (guard *change, site video
 		return nil, site, ErrTicketExpired
 	}
 	hasRole, err := m.shard.requireSite(ctx, func(state SiteState) error {
-		if site = state.Site; state.Revision != m.Ticket.SiteRevision || state.IsStandby == m.IsMerge || state.NeedsMerge || state.PeerID == "" {
+		if site = state.Site; state.Revision != m.Ticket.SiteRevision || state.IsStandby == m.IsMerge || state.NeedsMerge || state.IsStandby && state.PeerID == "" {
 			return ErrSiteChanged
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,10 @@ func (s *VideoState) getState() *videostate.State {
 // GetRestrictions returns all takedowns of the ID.
 func (s *VideoState) GetRestrictions(now time.Time) videostate.Restrictions {
 	restrictions := s.getState().GetRestrictions(now)
-	restrictions.Removals, restrictions.DenyList = s.RemovalOrders, *cmp.Or(s.DenyList, &video.DenyList{})
+	restrictions.Removals, restrictions.DenyList = maps.Clone(s.RemovalOrders), *cmp.Or(s.DenyList, &video.DenyList{})
+	for _, version := range s.Expired {
+		delete(restrictions.Removals, version)
+	}
 	return restrictions
 }
 

@@ -66,6 +66,11 @@ func (c *Catalog) GetSite(ctx context.Context) (SiteState, error) {
 	return decodeSite(results[0])
 }
 
+// GetRestoredSite is GetSite during a rebuild, which may have yet to find a later role.
+func (c *Catalog) GetRestoredSite(ctx context.Context) (SiteState, error) {
+	return c.GetSite(bypassRebuildGate(ctx))
+}
+
 // RecordsSiteFacts reports whether all nodes have siteFactsFormatLevel. It reads the registry unless a NodeWatcher has seen that.
 func (c *Catalog) RecordsSiteFacts(ctx context.Context) (bool, error) {
 	if c.GetFormatLevel() >= siteFactsFormatLevel {
@@ -196,7 +201,7 @@ func (s *shard) prepareSiteChange(ctx context.Context, next *change) (*change, e
 	added := &change{}
 	if errors.Is(err, registry.ErrRebuilding) {
 		return added, nil
-	} else if err == nil && (site.AwaitsMerge() || site.BaseEpoch > 0) {
+	} else if err == nil && (site.AwaitsMerge() || site.IsUnmerged || site.BaseEpoch > 0) {
 		added, err = s.recordWrite(ctx, site, next)
 	}
 	if err != nil {

@@ -178,7 +178,7 @@ const maxCommitDelay = 15 * time.Second
 // EstimateDivergence replaces the record of a site that was promoted by v0.8.0, or that has recovered its catalog since.
 // Where the times show writes on both sites, its Base has nothing but their common versions, so that all others conflict.
 func EstimateDivergence(local, former *Snapshot, site video.Site) Divergence {
-	promotionOrder, mirroredOrder := schema.EncodeTime(site.Since), getLowestOrder(site.MirroredUntil)
+	promotionOrder, mirroredOrder := max(1, schema.EncodeTime(site.Since)), getLowestOrder(site.MirroredUntil)
 	if site.IsUnmerged {
 		promotionOrder = max(1, getLowestOrder(site.DivergedAt))
 	}

@@ -148,9 +148,9 @@ func (m *merger) mergeVersions() {
 			ours.Availability = theirs.Availability
 		}
 		switch {
-		case shared == nil && !m.Divergence.IsEstimate, shared != nil && hashPatterns(ours.Patterns) == shared.PatternHash:
+		case shared == nil || hashPatterns(ours.Patterns) == shared.PatternHash:
 			ours.Patterns = theirs.Patterns
-		case shared != nil && hashPatterns(theirs.Patterns) != shared.PatternHash && !slices.Equal(ours.Patterns, theirs.Patterns):
+		case hashPatterns(theirs.Patterns) != shared.PatternHash && !slices.Equal(ours.Patterns, theirs.Patterns):
 			m.addConflict("both sites have changed the public files; those of this site stay")
 		}
 		m.merged.Versions = append(m.merged.Versions, ours)

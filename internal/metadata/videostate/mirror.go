@@ -155,7 +155,7 @@ func (a Mirror) restoreSibling(t *transition, sibling, source *video.Record) {
 		a.setCurrent(t, OperationUndelete, *sibling, source)
 	case sibling != t.Current:
 		a.setCurrent(t, OperationRollback, *sibling, source)
-	case !sibling.Availability.Equal(source.Availability) || sibling.LinkGaps != source.LinkGaps || !sibling.FirstCreatedAt.Equal(source.FirstCreatedAt):
+	case !sibling.Availability.Equal(source.Availability) || sibling.LinkGaps != source.LinkGaps || !sibling.FirstCreatedAt.Equal(source.FirstCreatedAt) || sibling.GetPublicVersion() != source.GetPublicVersion():
 		a.setCurrent(t, OperationAvailability, *sibling, source)
 	}
 }
@@ -168,6 +168,9 @@ func (a Mirror) setCurrent(t *transition, operation Operation, successor video.R
 	}
 	successor.CreatedAt, successor.FirstCreatedAt, successor.SourceName, successor.Lifecycle = source.CreatedAt, source.FirstCreatedAt, source.SourceName, source.Lifecycle
 	successor.ExpiresAt, successor.Generation = time.Time{}, max(successor.Generation, source.GetCommitOrder())
+	if successor.GetPublicVersion() != source.GetPublicVersion() { // An operator has adopted an interrupted copy.
+		successor.Origin = source.GetPublicVersion()
+	}
 	successor.OrderAfter(&predecessor, time.Unix(0, 0))
 	t.setCurrent(operation, &successor, a.RetainFor)
 }
