@@ -36,6 +36,10 @@ func TestS3WritesThatASiteCannotApplyAreRefused(t *testing.T) {
 	first.requireCommand("site", "demote")
 	_, err := first.client.CommitPrefix(ctx, bucketName, api.CommitRequest{Prefix: "vod/staged/"})
 	require.True(t, client.HasStatus(err, http.StatusConflict), "%v", err)
+	for _, key := range []string{"vod/committed/0.ts", "vod/staged/0.ts"} {
+		require.ErrorContains(t, firstEndpoint.RemoveObject(ctx, bucketName, key, minio.RemoveObjectOptions{}), "standby")
+		must(firstEndpoint.StatObject(ctx, bucketName, key, minio.StatObjectOptions{}))
+	}
 
 	first.requireCommand("site", "promote")
 	first.requireCommand(second.listMirrorArguments()...)

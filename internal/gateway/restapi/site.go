@@ -51,7 +51,7 @@ func (s *Server) addSiteRoutes(mux *http.ServeMux) {
 
 // checkSiteRole refuses a write of a video on a standby.
 func (s *Server) checkSiteRole(request *http.Request, pattern string) error {
-	if isOfVideo := strings.Contains(pattern, " /v1/videos/") || pattern == tus.BasePath || pattern == "POST /v1/buckets/{bucket}/commit"; !isOfVideo || slices.Contains(standbyPatterns, pattern) {
+	if isOfVideo := strings.Contains(pattern, " /v1/videos/") || pattern == tus.BasePath; !isOfVideo || slices.Contains(standbyPatterns, pattern) {
 		return nil
 	}
 	return s.Site.CheckWritable(request.Context())

@@ -68,6 +68,9 @@ func (s *Store) runCommit(ctx context.Context, d directory, commit func() error)
 // Commit makes the objects under a prefix the current version of its video, or changes nothing. It stores no version
 // that would equal the current one, and then reports isUnchanged. Only a new version stores the receipt of the catalog.Attempt in ctx.
 func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitRequest) (record *api.Video, isUnchanged bool, err error) {
+	if err := s.CheckWritable(ctx); err != nil {
+		return nil, false, err
+	}
 	checkPause := s.startPauseCheck()
 	d, err := s.getRootDirectory(ctx, bucket, request.Prefix)
 	if err != nil {

@@ -18,6 +18,9 @@ import (
 
 // DeleteObjects returns the error of each key that is not deleted. Keys of a video's current version need mayDeleteVideos.
 func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []string, mayDeleteVideos bool) (map[string]error, error) {
+	if err := s.CheckWritable(ctx); err != nil {
+		return nil, err
+	}
 	bucket, err := s.GetBucket(ctx, bucketName)
 	if err != nil {
 		return nil, err

@@ -18,6 +18,9 @@ const minPartBytes = 5 << 20
 
 // BeginUpload returns the ID of a multipart upload, which every gateway can continue. The IDs of a key sort by time.
 func (s *Store) BeginUpload(ctx context.Context, bucketName, key string, headers map[string]string) (uploadID string, err error) {
+	if err := s.CheckWritable(ctx); err != nil {
+		return "", err
+	}
 	bucket, err := s.GetBucket(ctx, bucketName)
 	if err != nil {
 		return "", err
@@ -72,6 +75,9 @@ func (s *Store) ListParts(ctx context.Context, bucket, key, uploadID string) ([]
 
 // AbortUpload frees the parts.
 func (s *Store) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
+	if err := s.CheckWritable(ctx); err != nil {
+		return err
+	}
 	d, err := s.getDirectory(ctx, bucket, key)
 	if err != nil {
 		return err
@@ -118,6 +124,9 @@ func (v *view) planCompletion(key, uploadID string, parts []Part) completion {
 
 // CompleteUpload is PutObject for the parts of an upload. It is idempotent until the object is overwritten.
 func (s *Store) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []Part) (object *Object, err error) {
+	if err := s.CheckWritable(ctx); err != nil {
+		return nil, err
+	}
 	d, err := s.getDirectory(ctx, bucket, key)
 	if err != nil {
 		return nil, err
