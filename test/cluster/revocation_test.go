@@ -49,6 +49,10 @@ func (h harness) uploadLargeFiles(t *testing.T, id string, size int) (segmentPat
 	return segmentPath, path.Dir(segmentPath) + "/extra.bin", link.Path
 }
 
+func (h harness) getMirrorPath(t *testing.T, id string) string {
+	return "/v1/mirror/videos/" + id + "?version=" + decodeBody[api.Video](t, h.get(t, "/v1/videos/"+id).requireStatus(t, http.StatusOK)).Version
+}
+
 type openResponse struct {
 	url  string
 	body io.Reader
@@ -83,8 +87,8 @@ func TestRevocationEndsOpenResponses(t *testing.T) {
 	keptSegment, hiddenFile, hiddenLink := h.uploadLargeFiles(t, "hidden", unbufferedBytes)
 	_, keptFile, keptLink := h.uploadLargeFiles(t, "kept", unbufferedBytes)
 	relay := h.selectGateway(1)
-	revoked := append(h.openResponses(t, deletedSegment, deletedLink, "/v1/videos/deleted/source", hiddenFile, hiddenLink), relay.openResponses(t, deletedSegment, hiddenFile)...)
-	kept := append(h.openResponses(t, keptSegment, keptFile, keptLink, "/v1/videos/kept/source"), relay.openResponses(t, keptSegment)...)
+	revoked := append(h.openResponses(t, deletedSegment, deletedLink, "/v1/videos/deleted/source", h.getMirrorPath(t, "deleted"), hiddenFile, hiddenLink), relay.openResponses(t, deletedSegment, hiddenFile)...)
+	kept := append(h.openResponses(t, keptSegment, keptFile, keptLink, "/v1/videos/kept/source", h.getMirrorPath(t, "kept")), relay.openResponses(t, keptSegment)...)
 	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
 	h.send(t, http.MethodPost, "/v1/videos/hidden/hidden-files", []byte(`{"patterns": ["extra.bin"]}`)).requireStatus(t, http.StatusOK)
 	time.Sleep(revocationTimeout)

@@ -21,7 +21,7 @@ func TestTokenRevocationEndsOpenDownloads(t *testing.T) {
 	require.NoError(t, err)
 	keptToken, err := loaded.AddScopedToken("kept", []string{"download"})
 	require.NoError(t, err)
-	h.Token, err = loaded.AddScopedToken("archive", []string{"download"})
+	h.Token, err = loaded.AddScopedToken("archive", []string{"download", "mirror"})
 	require.NoError(t, err)
 	waitForStatus := func(expected int) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -29,7 +29,7 @@ func TestTokenRevocationEndsOpenDownloads(t *testing.T) {
 		}, waitTimeout, pollInterval)
 	}
 	waitForStatus(http.StatusPartialContent)
-	received := h.openResponses(t, "/v1/videos/film/source")
+	received := h.openResponses(t, "/v1/videos/film/source", h.getMirrorPath(t, "film"))
 	require.NoError(t, loaded.RevokeScopedToken("archive"))
 	waitForStatus(http.StatusUnauthorized)
 	h.Token = keptToken

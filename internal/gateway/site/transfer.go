@@ -1,19 +1,18 @@
 package site
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -207,8 +206,8 @@ func newSnapshotResult(id string, applied catalog.MirrorResult) api.SnapshotResu
 }
 
 // GetStoredVersion implements GET /v1/mirror/videos/{id}. It reads in the class of downloads.
-func (s *Server) GetStoredVersion(writer http.ResponseWriter, request *http.Request, id string) error {
-	ctx := request.Context()
+func (s *Server) GetStoredVersion(writer http.ResponseWriter, request *http.Request, id string) (err error) {
+	ctx, startedAt := request.Context(), time.Now()
 	name, err := video.ParseVersion(request.URL.Query().Get("version"))
 	if err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
@@ -228,7 +227,9 @@ func (s *Server) GetStoredVersion(writer http.ResponseWriter, request *http.Requ
 	objectBytes, _ := stored.CountBytes()
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.FormatInt(int64(len(header))+objectBytes, 10))
-	source, output := version.NewDownloadSource(), response.TimeoutWriter{Response: writer}
+	guard := s.Videos.GuardDownload(writer, request, placement, startedAt)
+	defer guard.Finish(&err)
+	source, output := version.NewDownloadSource(), response.TimeoutWriter{Response: guard}
 	source.Manifest = &manifest.Manifest{Objects: stored.Manifest.Objects} // Its source is their concatenation.
 	if _, err = output.Write(header); err == nil {
 		err = s.Videos.Downloads.Copy(ctx, output, source, 0, objectBytes)
@@ -248,7 +249,7 @@ func (s *Server) PutStoredVersion(writer http.ResponseWriter, request *http.Requ
 	}
 	defer release()
 	body := httpio.IdleTimeoutReader{Writer: writer, Body: request.Body}
-	version, err := readStoredVersion(body, id)
+	version, err := s.readStoredVersion(body, id)
 	if err != nil {
 		return err
 	}
@@ -278,29 +279,4 @@ func (s *Server) PutStoredVersion(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, result)
-}
-
-func readStoredVersion(body io.Reader, id string) (*ingest.StoredVersion, error) {
-	var length uint32
-	var encoded bytes.Buffer
-	err := binary.Read(body, binary.BigEndian, &length)
-	if err == nil && length > maxHeaderBytes {
-		err = fmt.Errorf("its length is %d, expected at most %d", length, maxHeaderBytes)
-	} else if err == nil {
-		_, err = io.CopyN(&encoded, body, int64(length))
-	}
-	if err != nil {
-		return nil, httpio.DescribeBodyError("the header of the version is invalid", err)
-	}
-	var header storedHeader
-	if err := decodeChecked(encoded.Bytes(), "header of the version", &header); err != nil {
-		return nil, err
-	} else if header.Record.ID != id {
-		return nil, api.NewProblem(http.StatusBadRequest, "the version is of video %.140q, expected %q", header.Record.ID, id)
-	}
-	decoded, err := manifest.Decode(header.Manifest)
-	if err != nil {
-		return nil, api.NewProblem(http.StatusBadRequest, "the manifest is invalid: %s", err)
-	}
-	return &ingest.StoredVersion{Record: header.Record, Manifest: decoded, Objects: body}, nil
 }
