@@ -37,18 +37,18 @@ func (s *server) maintainCaches(ctx context.Context) {
 	for _, device := range s.flashDevices {
 		devices.Go(func() { s.maintainFlash(ctx, device) })
 	}
-	wait.Repeat(ctx, cachePurgeInterval, func() {
-		s.evictCopies(func(key video.CopyKey) bool {
-			_, isStored := s.store.Locate(key)
-			return !isStored
-		})
-	})
+	wait.Repeat(ctx, cachePurgeInterval, func() { s.evictCopies(s.isCopyAbsent) })
 	closing, finish := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		devices.Wait()
 		finish()
 	}()
 	wait.Sleep(closing, flashCloseTimeout)
+}
+
+func (s *server) isCopyAbsent(key video.CopyKey) bool {
+	_, isStored := s.store.Locate(key)
+	return !isStored
 }
 
 func (s *server) listFlashCaches() (caches []*rangecache.Flash) {

@@ -73,3 +73,19 @@ func TestRetiredNodeRunsBesideItsReplacement(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, replacement.store.ListDirectories(), directories)
 }
+
+func TestBareMountPointIsRefusedWithoutTheRecordOfTheCatalog(t *testing.T) {
+	t.Parallel()
+	loaded, disks := catalogtest.StartCredentials(t, 1), faultfs.New()
+	config := newConfig(loaded, "storage-0", "/mnt/data")
+	config.DataDir = append(config.DataDir, "/second")
+	first := launchNode(t, config, mountedFileSystem{disks}).waitUntilReady(t)
+	first.store.ProbeDisk(1)
+	require.NoError(t, first.stop())
+	require.NoError(t, disks.Remove("/mnt/data/storage.json"))
+	require.NoError(t, catalogtest.Open(t, loaded).SetDataDirectories(t.Context(), config.Name, first.store.GetNodeID(), nil))
+
+	status := launchNode(t, config, disks).waitUntilReady(t).getStatus(t)
+	require.Equal(t, api.DiskFailed, status.Disks[0].State)
+	require.Contains(t, status.Disks[0].Error, "no file system is mounted at /mnt")
+}

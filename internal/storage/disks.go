@@ -8,6 +8,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
@@ -38,6 +39,7 @@ func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 		context.AfterFunc(available, stopTasks)
 		go wait.Repeat(tasks, fileCacheLifetime, func() { s.store.CloseStaleFiles(diskIndex) })
 		go s.keepFilesOpen(tasks, diskIndex)
+		go s.verifySuspects(tasks, diskIndex)
 		go s.drainDisk(tasks, diskIndex)
 		go s.moveReplicasOutward(tasks, diskIndex)
 		go wait.Repeat(tasks, evictionInterval, func() {
@@ -48,6 +50,15 @@ func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 		if s.config.ScrubRate > 0 {
 			go wait.Repeat(tasks, minScrubPassTime, func() { s.scrubDisk(tasks, diskIndex, &scrubbedKey) })
 		}
+	})
+}
+
+// verifySuspects finds the damage again that was known before a restart, also without a scrub.
+func (s *server) verifySuspects(ctx context.Context, diskIndex int) {
+	wait.Repeat(ctx, probeInterval, func() {
+		s.store.VerifySuspects(ctx, diskIndex, func(key video.CopyKey) fragmentstore.Scheduler {
+			return s.newCopyScheduler(ctx, key, jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: true})
+		})
 	})
 }
 

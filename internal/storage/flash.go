@@ -193,7 +193,7 @@ func (s *server) openFlashDirectory(directory string) (*rangecache.Flash, error)
 			return nil, err
 		}
 	}
-	return rangecache.OpenFlash(directory, int64(s.config.FlashBytes))
+	return rangecache.OpenFlash(directory, int64(s.config.FlashBytes), s.isCopyAbsent)
 }
 
 // saveUntilFailure returns nil if the directory has been emptied, which explains any failed write.

@@ -87,18 +87,22 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 		report(counter, "operations_total", "Completed disk operations.", float64(queue.Operations[class]))
 		report(counter, "channel_seconds_total", "Channel time of completed disk operations.", queue.BusyTime[class].Seconds())
 	}
+	acceptsCopies := s.checkAcceptsCopies(0) == nil
 	for _, disk := range store.Disks {
 		labels = prometheus.Labels{"directory": disk.Path}
-		writable, available := 0.0, 1.0
+		writable, available, freeBytes := 0.0, 1.0, 0.0
 		if disk.State.IsUnavailable() {
 			available = 0
 		}
 		if disk.Error == nil {
 			writable = 1
 		}
+		if disk.Error == nil && acceptsCopies {
+			freeBytes = float64(disk.FreeBytes)
+		}
 		report(gauge, "disk_available", "1 unless the disk is hung or has failed.", available)
 		report(gauge, "disk_writable", "1 if the disk accepts new copies.", writable)
-		report(gauge, "disk_free_bytes", "Space above the reserve that is unused or holds read replicas.", float64(disk.FreeBytes))
+		report(gauge, "disk_free_bytes", "Space above the reserve that is unused or holds read replicas; 0 unless the disk and its node accept copies.", freeBytes)
 		report(gauge, "disk_arena_bytes", "Space on the outer cylinders that is reserved for read replicas.", float64(disk.ArenaBytes))
 		report(gauge, "disk_total_bytes", "Size of the file system.", float64(disk.TotalBytes))
 	}

@@ -158,7 +158,9 @@ func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest)
 	result := &control.VerifyCopyResult{StoredCopy: control.StoredCopy{Key: request.Key}}
 	if request.IndexOnly {
 		_, isStored := s.store.Locate(request.Key)
-		result.Missing = !isStored
+		if result.Missing = !isStored; s.store.IsDamaged(request.Key) {
+			result.Problem = "the copy failed an earlier check"
+		}
 		return result, nil
 	}
 	var err error

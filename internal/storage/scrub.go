@@ -139,9 +139,9 @@ func (s *server) scrubDisk(ctx context.Context, diskIndex int, current *atomic.P
 		first := slices.Index(keys, *interrupted) + 1
 		keys = slices.Concat(keys[first:], keys[:first])
 	}
-	status := s.store.GetStatus()
+	status := s.store.GetStatus().Disks[diskIndex]
 	pass := &scrubPass{server: s, startedAt: time.Now(), pace: scrubPace{
-		storedBytes:       float64(status.StoredBytes) * float64(len(keys)) / float64(max(1, status.CopyCount)),
+		storedBytes:       float64(status.StoredBytes + status.ReplicaBytes),
 		maxBytesPerSecond: float64(s.config.ScrubRate), directoryCount: len(s.config.DataDir),
 	}}
 	savedAt := pass.startedAt

@@ -72,9 +72,11 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 		}
 	}
 	for _, disk := range status.Disks {
-		described.Disks = append(described.Disks, api.Disk{
-			Path: disk.Path, State: disk.State, UsedBytes: disk.TotalBytes - disk.FreeBytes, FreeBytes: disk.FreeBytes, Writable: disk.Error == "", Detail: disk.Error,
-		})
+		next := api.Disk{Path: disk.Path, State: disk.State, UsedBytes: disk.TotalBytes - disk.FreeBytes, Writable: disk.Error == "", Detail: disk.Error}
+		if next.Writable {
+			next.FreeBytes = disk.FreeBytes
+		}
+		described.Disks = append(described.Disks, next)
 	}
 	return described
 }

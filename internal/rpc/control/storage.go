@@ -127,7 +127,7 @@ type VerifyRequest struct {
 	Key video.CopyKey
 	// PresenceOnly checks the header, the size and earlier findings, and reads no block.
 	PresenceOnly bool
-	// IndexOnly sets only Missing, from the node's index in memory.
+	// IndexOnly sets Missing, and Problem for known damage, from the node's index in memory.
 	IndexOnly bool
 }
 

@@ -223,7 +223,8 @@ func listSlabExtents(directory string, removesTemporary bool, monitor Monitor) (
 			extents, err = appendOrDiscardSlab(extents, path, slab, monitor)
 		} else if removesTemporary && filepath.Ext(path) == temporarySuffix {
 			end := monitor()
-			err = errors.Join(err, os.Truncate(path, 0), os.Remove(path))
+			_ = os.Truncate(path, 0) // It only frees the space sooner, and fails for a file of another user.
+			err = errors.Join(err, os.Remove(path))
 			end()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -152,7 +153,14 @@ func reserveArena(root string, monitorRead, monitorWrite arena.Monitor) (addedBy
 	if end(); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrNoArena, err)
 	}
-	return arena.Reserve(filepath.Join(root, arenaDirectoryName), monitorWrite)
+	// The directory gets its owner first, so that the node can remove what an interrupted call by root leaves.
+	directory := filepath.Join(root, arenaDirectoryName)
+	end = monitorWrite()
+	err = cmp.Or(os.MkdirAll(directory, 0o700), copyOwner(root, directory))
+	if end(); err != nil {
+		return 0, err
+	}
+	return arena.Reserve(directory, monitorWrite)
 }
 
 func checkArenaSuitable(root string) error {

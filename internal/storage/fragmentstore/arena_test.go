@@ -331,3 +331,20 @@ func TestMuchReadReplicasDisplaceOthersFromTheOuterCylinders(t *testing.T) {
 		require.Len(t, listFiles(t, fragmentstore.OSFileSystem{}, disk.root, ""), len(replicas))
 	})
 }
+
+func TestInterruptedReservationLeavesADirectoryOfTheOwner(t *testing.T) {
+	forEachFileSystem(t, func(t *testing.T, disk *hardDisk) {
+		const ownerID = 1234
+		require.NoError(t, errors.Join(fragmentstore.Format(disk.root), os.Chown(disk.root, ownerID, ownerID), fragmentstore.Format(disk.root)))
+		// The reservation fails at an entry that it cannot remove.
+		directory := filepath.Join(disk.root, "arena")
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, "1.tmp", "entry"), 0o700))
+		_, err := fragmentstore.ReserveArena(disk.root)
+		require.Error(t, err)
+		for _, path := range []string{directory, filepath.Join(disk.root, "storage.json")} {
+			var status unix.Stat_t
+			require.NoError(t, unix.Stat(path, &status))
+			require.EqualValues(t, ownerID, status.Uid, path)
+		}
+	})
+}

@@ -65,6 +65,7 @@ type disk struct {
 	probeCount               atomic.Uint64
 	isIndexed                atomic.Bool
 	keepsIdleFiles           atomic.Bool
+	hasReadFailed            atomic.Bool // since the last probe
 	// known is the directory that was last claimed at root. isExchanged means that the index is that of an earlier one.
 	known       atomic.Pointer[cluster.DataDirectory]
 	isExchanged atomic.Bool

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -25,19 +26,24 @@ func (s *Store) SetDraining(diskIndex int, isDraining bool) {
 	}
 }
 
-// DrainDisk moves the copies of a draining disk to the store's other disks, and evicts its read replicas. It then
-// calls moveOtherData, and the disk is drained once all that has succeeded. Call it repeatedly.
+// DrainDisk moves the copies of a draining disk to the store's other disks, except the read replicas that it can evict. It then
+// calls moveOtherData, and the disk is drained once all that has succeeded. No step has to write to the disk. Call it repeatedly.
 func (s *Store) DrainDisk(ctx context.Context, diskIndex int, getScheduler SchedulerSource, moveOtherData func() error) {
 	disk := s.disks[diskIndex]
 	previous := disk.drain.Load()
 	if previous == nil || previous.isFinished && disk.isEmpty() {
 		return
 	}
-	err := disk.moveCopies(ctx, getScheduler)
-	if err == nil && disk.drain.Load() != nil {
-		if err = disk.evictReplicas(ctx, 1<<60); errors.Is(err, errNoReplicaLeft) {
-			err = nil
+	keys := s.listIndexedCopies(disk)
+	replicas := slices.DeleteFunc(slices.Clone(keys), func(key video.CopyKey) bool { return !key.IsReplica() })
+	err := disk.moveCopies(ctx, slices.DeleteFunc(keys, video.CopyKey.IsReplica), getScheduler)
+	for batch := range slices.Chunk(replicas, maxEvictionCount) {
+		if err == nil && disk.drain.Load() != nil {
+			err = disk.removeReplicas(ctx, batch, getScheduler)
 		}
+	}
+	if disk.failure.Load() != nil { // A listing removes the files of the deleted copies if the disk recovers.
+		s.forgetCopies(slices.DeleteFunc(s.listIndexedCopies(disk), func(key video.CopyKey) bool { return !s.isDeleted(key) }))
 	}
 	isFinished := err == nil && disk.isEmpty()
 	if isFinished {
@@ -46,14 +52,28 @@ func (s *Store) DrainDisk(ctx context.Context, diskIndex int, getScheduler Sched
 	disk.drain.CompareAndSwap(previous, &diskDrain{isFinished: isFinished && err == nil, obstacle: err})
 }
 
+// removeReplicas deletes those of keys that can be retired, and moves the others.
+func (d *disk) removeReplicas(ctx context.Context, keys []video.CopyKey, getScheduler SchedulerSource) error {
+	var retired []video.CopyKey
+	var retirementErr error
+	if d.store.config.RetireReplicas != nil {
+		retired, retirementErr = d.store.config.RetireReplicas(ctx, keys, false)
+	}
+	d.store.evictedCount.Add(uint64(len(retired)))
+	if err := d.store.Delete(ctx, retired); err != nil && d.failure.Load() == nil {
+		return err
+	}
+	if err := d.moveCopies(ctx, keys, getScheduler); err != nil {
+		return errors.Join(err, retirementErr)
+	}
+	return nil
+}
+
 // moveCopies returns the first failure, after it has tried the other copies too.
-func (d *disk) moveCopies(ctx context.Context, getScheduler SchedulerSource) (failure error) {
-	for _, key := range d.store.listIndexedCopies(d) {
+func (d *disk) moveCopies(ctx context.Context, keys []video.CopyKey, getScheduler SchedulerSource) (failure error) {
+	for _, key := range keys {
 		if ctx.Err() != nil || d.drain.Load() == nil {
 			return context.Cause(ctx)
-		}
-		if key.IsReplica() {
-			continue
 		}
 		if err := d.moveCopy(ctx, key, getScheduler); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDeleted) {
 			failure = cmp.Or(failure, err)
@@ -64,10 +84,7 @@ func (d *disk) moveCopies(ctx context.Context, getScheduler SchedulerSource) (fa
 
 func (d *disk) moveCopy(ctx context.Context, key video.CopyKey, getScheduler SchedulerSource) error {
 	store := d.store
-	store.mutex.RLock()
-	_, isDamaged := store.damaged[key]
-	store.mutex.RUnlock()
-	if isDamaged {
+	if store.IsDamaged(key) {
 		return fmt.Errorf("%w: %s awaits its repair", ErrDamaged, key)
 	}
 	source, err := store.openHandle(key)

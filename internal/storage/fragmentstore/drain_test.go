@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -106,4 +107,45 @@ func TestUnencryptedDirectoryIsRefusedBeforeAnyWrite(t *testing.T) {
 	entries, err := os.ReadDir(config.Directories[0])
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestReadOnlyDiskIsDrained(t *testing.T) {
+	fileSystem := faultfs.New()
+	config := newConfig(fileSystem, "/first", "/second")
+	var evicted, kept *testCopy
+	config.RetireReplicas = func(context.Context, []video.CopyKey, bool) ([]video.CopyKey, error) {
+		return []video.CopyKey{evicted.Key}, nil
+	}
+	store, err := fragmentstore.Open(config)
+	require.NoError(t, err)
+	defer store.Close()
+	store.SetDraining(1, true)
+	replicas := writeCopies(t, store, video.ReplicaFragment, 2, 1000)
+	evicted, kept = replicas[0], replicas[1]
+	deleted := newWholeCopy()
+	copies := fillAndDrainFirstDisk(t, store, deleted)[:2]
+	fileSystem.SetHook(func(call, path string) error {
+		if strings.HasPrefix(path, "/first") && (call == "Remove" || call == "Create") {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	require.ErrorIs(t, deleted.deleteFrom(store), syscall.EROFS)
+
+	status := drainFirstDisk(t, store, nil)
+	require.Equal(t, api.DiskDrained, status.State, status.Error)
+	requireIntact(t, store, append(copies, kept)...)
+	require.Len(t, listFiles(t, fileSystem, "/second", ""), 3)
+}
+
+func TestDrainLeavesTheArenaAlone(t *testing.T) {
+	forEachFileSystem(t, func(t *testing.T, disk *hardDisk) {
+		store := disk.openStore()
+		writeCopies(t, store, video.ReplicaFragment, 1, 1000)
+		store.SetDraining(0, true)
+		arenaBytes := store.GetStatus().Disks[0].ArenaBytes
+		status := drainFirstDisk(t, store, nil)
+		require.Equal(t, api.DiskDrained, status.State, status.Error)
+		require.Equal(t, arenaBytes, status.ArenaBytes, "a read-only disk cannot shrink it")
+	})
 }

@@ -29,7 +29,7 @@ func Format(directory string) error {
 	}
 	defer lock.Close()
 	if identity, err := readIdentity(fileSystem, path); err == nil && identity.Owner == (Owner{}) {
-		return fileSystem.SyncDirectory(directory)
+		return errors.Join(copyOwner(directory, path), fileSystem.SyncDirectory(directory))
 	} else if err == nil {
 		return fmt.Errorf("%s belongs to node %q of cluster %s: to discard its data, delete its content and repeat the command", directory, identity.NodeName, identity.ClusterID)
 	}

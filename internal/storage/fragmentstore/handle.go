@@ -177,6 +177,7 @@ func (s *Store) evictHandle(key packedKey) {
 func (s *Store) forgetFile(key video.CopyKey) {
 	s.evictHandle(packKey(key))
 	delete(s.damaged, key)
+	delete(s.suspects, key)
 	delete(s.slowFailures, key)
 }
 

@@ -1,9 +1,11 @@
 package fragmentstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +35,9 @@ type diskSession struct {
 	cancel context.CancelCauseFunc
 	// directorySync is not shared with later sessions, because a stuck call may hold its mutex.
 	directorySync directorySync
+	stateFile     stateFile
+	// reopenFailure is why the last attempt to end the outage failed.
+	reopenFailure atomic.Pointer[outageError]
 	// listingSlot is held by the one listing that may be in progress.
 	listingSlot *semaphore.Weighted
 }
@@ -52,8 +57,21 @@ func newDiskSession() *diskSession {
 
 // getOutage returns nil while the disk is available.
 func (d *disk) getOutage() *outageError {
-	outage, _ := errors.AsType[*outageError](context.Cause(d.session.Load().ctx))
-	return outage
+	session := d.session.Load()
+	outage, _ := errors.AsType[*outageError](context.Cause(session.ctx))
+	return cmp.Or(session.reopenFailure.Load(), outage)
+}
+
+// recordReopenFailure makes err the cause of the outage of session, unless it is nil or transient.
+func (d *disk) recordReopenFailure(session *diskSession, err error) {
+	previous := d.getOutage()
+	if err == nil || isTransient(err) || previous == nil || d.session.Load() != session {
+		return
+	}
+	current := &outageError{fmt.Errorf("%w: %w", ErrDiskFailed, err), previous.startedAt}
+	if session.reopenFailure.Store(current); current.Error() != previous.Error() {
+		d.store.config.Logger.Warn("disk is still unavailable", "directory", d.root, "error", err)
+	}
 }
 
 // startOutage ends session, unless it has ended already.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -170,4 +171,73 @@ func TestBareMountPointIsNotTakenForANewDisk(t *testing.T) {
 	fileSystem.isMounted = true
 	store.ProbeDisk(0)
 	requireDiskStates(t, store, api.DiskHealthy)
+}
+
+// deadDeviceFileSystem answers reads only from the page cache while isDead is set.
+type deadDeviceFileSystem struct {
+	*faultfs.FileSystem
+	isDead atomic.Bool
+}
+
+type deadDeviceFile struct {
+	fragmentstore.File
+	fileSystem *deadDeviceFileSystem
+	isCached   bool
+}
+
+func (f *deadDeviceFileSystem) Open(path string) (fragmentstore.File, error) {
+	file, err := f.FileSystem.Open(path)
+	return &deadDeviceFile{file, f, filepath.Ext(path) == ".json"}, err
+}
+
+func (f *deadDeviceFile) Evict(int64, int64) { f.isCached = false }
+
+func (f *deadDeviceFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.fileSystem.isDead.Load() && !f.isCached {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(destination, offset)
+}
+
+func (f *deadDeviceFile) ReadVectorAt(destinations [][]byte, offset int64) error {
+	if f.fileSystem.isDead.Load() && !f.isCached {
+		return syscall.EIO
+	}
+	return f.File.ReadVectorAt(destinations, offset)
+}
+
+func TestDeadDeviceFailsAlthoughThePageCacheAnswers(t *testing.T) {
+	for name, probeCount := range map[string]int{"idle": 15, "read": 1} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem, stored := &deadDeviceFileSystem{FileSystem: faultfs.New()}, newWholeCopy()
+			store := openStore(t, fileSystem)
+			require.NoError(t, stored.writeTo(store))
+			fileSystem.isDead.Store(true)
+			if name == "read" {
+				require.Error(t, stored.verifyIn(store))
+			}
+			for range probeCount {
+				store.ProbeDisk(0)
+			}
+			for range 3 {
+				requireDiskStates(t, store, api.DiskFailed)
+				store.ProbeDisk(0)
+			}
+			require.Equal(t, []video.CopyKey{stored.Key}, store.ListUnavailableCopies()[0])
+			fileSystem.isDead.Store(false)
+			store.ProbeDisk(0)
+			requireDiskStates(t, store, api.DiskHealthy)
+		})
+	}
+}
+
+func TestUnavailableDiskReportsItsPresentCause(t *testing.T) {
+	fileSystem := faultfs.New()
+	store := openStore(t, fileSystem)
+	for _, cause := range []error{syscall.EIO, syscall.EACCES} {
+		fileSystem.SetHook(func(string, string) error { return cause })
+		store.ProbeDisk(0)
+		requireDiskStates(t, store, api.DiskFailed)
+		require.ErrorIs(t, store.GetStatus().Disks[0].Error, cause)
+	}
 }

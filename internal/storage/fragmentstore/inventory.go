@@ -219,6 +219,7 @@ func (s *Store) recordDamage(key video.CopyKey, observed entry, videoID string, 
 		}
 		return outage // The copy may be intact when the disk returns.
 	}
+	s.disks[observed.diskIndex].hasReadFailed.Store(true)
 	missing := errors.Is(cause, fs.ErrNotExist)
 	s.mutex.Lock()
 	previousID, known := s.damaged[key]
@@ -243,6 +244,14 @@ func (s *Store) recordDamage(key video.CopyKey, observed entry, videoID string, 
 		return fmt.Errorf("%w: %w", ErrNotFound, cause)
 	}
 	return fmt.Errorf("%w: %s: %w", ErrDamaged, key, cause)
+}
+
+// IsDamaged reports whether key has failed a checksum or a read. It performs no I/O.
+func (s *Store) IsDamaged(key video.CopyKey) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, isDamaged := s.damaged[key]
+	return isDamaged
 }
 
 // DamagedCopy is a copy that failed a checksum or a read.

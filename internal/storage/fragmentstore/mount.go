@@ -23,7 +23,8 @@ func (s *Store) ListDirectories() map[string]cluster.DataDirectory {
 	return byPath
 }
 
-func (s *Store) loadKnownDirectories(ctx context.Context) (err error) {
+// loadKnownDirectories prefers a mount that only states know, since a rebuilt or restored catalog may lack it.
+func (s *Store) loadKnownDirectories(ctx context.Context, states []nodeState) (err error) {
 	var known map[string]cluster.DataDirectory
 	hasNodeID := func(disk *disk) bool {
 		identity, err := runOnDisk(ctx, disk, disk.readIdentity)
@@ -33,7 +34,13 @@ func (s *Store) loadKnownDirectories(ctx context.Context) (err error) {
 		known, err = s.config.LoadKnownDirectories(func() bool { return slices.ContainsFunc(s.disks, hasNodeID) })
 	}
 	for _, disk := range s.disks {
-		disk.known.Store(new(known[disk.root]))
+		directory := known[disk.root]
+		for _, state := range states {
+			if mounted, found := state.MountedDirectories[disk.root]; found && isOnParentFileSystem(directory, mounted) {
+				directory = mounted
+			}
+		}
+		disk.known.Store(&directory)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package fragmentstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"time"
@@ -41,16 +42,16 @@ func (s *Store) ProbeDisk(diskIndex int) {
 
 func (d *disk) probe(session *diskSession) {
 	if session.ctx.Err() != nil {
-		if err := d.reopen(session); err != nil {
-			d.store.config.Logger.Debug("disk is still unavailable", "directory", d.root, "error", err)
-		}
+		d.recordReopenFailure(session, d.reopen(session))
 		return
 	}
 	if d.markFailed(session, errors.Join(d.checkOwner(), d.measureSpace())) != nil {
 		return
 	}
 	d.store.recordSlowFailures()
-	if d.probeCount.Add(1)%probesPerTestWrite != 0 && d.failure.Load() == nil {
+	d.saveState(session)
+	isWriteDue := d.probeCount.Add(1)%probesPerTestWrite == 0 || d.failure.Load() != nil
+	if hasReadFailed := d.hasReadFailed.Swap(false); (hasReadFailed || isWriteDue) && d.markFailed(session, d.checkDeviceReadable()) != nil || !isWriteDue {
 		return
 	}
 	if d.arena.Load().hasFailed && d.probeCount.Load()%probesPerArenaLoad == 0 {
@@ -73,6 +74,19 @@ func (d *disk) checkOwner() error {
 		return fmt.Errorf("%w: %s belongs to %+v, expected %+v", ErrForeignDirectory, d.root, identity.Owner, expected)
 	}
 	return d.checkNotExchanged(identity.DirectoryID)
+}
+
+// checkDeviceReadable reads past the page cache, which answers the other checks also for a dead device.
+func (d *disk) checkDeviceReadable() error {
+	file, err := d.store.config.FileSystem.Open(filepath.Join(d.root, identityFileName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := readUncached(file, [][]byte{make([]byte, 1)}, 0); !errors.Is(err, io.EOF) { // The next claim rewrites an empty file.
+		return err
+	}
+	return nil
 }
 
 func (d *disk) writeTestFile() error {
@@ -108,6 +122,8 @@ func (d *disk) reopen(session *diskSession) error {
 		return errors.Join(err, d.unlock())
 	}
 	d.store.forgetCopies(unlisted)
+	state, _ := d.readState() // A new disk has none.
+	d.store.addSuspects(state)
 	d.calls.forEachCall(func(call *pendingCall) { call.isAbandoned = call.age > watchdogInterval })
 	if d.session.CompareAndSwap(session, newDiskSession()) {
 		d.store.inventoryID.Add(1)
@@ -147,5 +163,5 @@ func (d *disk) reclaim() error {
 	if err := d.claim(); err != nil {
 		return err
 	}
-	return errors.Join(d.cancelDeletions(), d.measureSpace())
+	return errors.Join(d.checkDeviceReadable(), d.cancelDeletions(), d.measureSpace())
 }

@@ -79,7 +79,8 @@ type Store struct {
 	// activateHandle checks one of idleHandles before its next use.
 	handles, idleHandles handleTable
 
-	damaged      map[video.CopyKey]string // to the video ID; empty if the header is unreadable
+	damaged      map[video.CopyKey]string   // to the video ID; empty if the header is unreadable
+	suspects     map[video.CopyKey]struct{} // await VerifySuspects
 	slowFailures map[video.CopyKey]slowFailure
 	tombstones   tombstones
 	writers      map[*Writer]struct{}
@@ -103,6 +104,7 @@ func Open(config Config) (*Store, error) {
 		config:  config,
 		handles: handleTable{}, idleHandles: handleTable{},
 		damaged:      map[video.CopyKey]string{},
+		suspects:     map[video.CopyKey]struct{}{},
 		slowFailures: map[video.CopyKey]slowFailure{},
 		writers:      map[*Writer]struct{}{},
 		commits:      map[video.CopyKey]chan struct{}{},
@@ -120,7 +122,11 @@ func Open(config Config) (*Store, error) {
 	store.stopWatchdog = stopWatchdog
 	go wait.Repeat(ctx, watchdogInterval, store.detectHungDisks)
 
-	if err := store.loadKnownDirectories(ctx); err != nil {
+	states := make([]nodeState, len(store.disks))
+	for index, disk := range store.disks {
+		states[index], _ = runOnDisk(ctx, disk, disk.readState) // The other disks have it too.
+	}
+	if err := store.loadKnownDirectories(ctx, states); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	var claimErrors []error
@@ -139,6 +145,9 @@ func Open(config Config) (*Store, error) {
 		loads.Go(func() { _ = disk.recordFailure(disk.run(ctx, disk.load)) })
 	}
 	loads.Wait()
+	for _, state := range states {
+		store.addSuspects(state)
+	}
 	return store, nil
 }
 

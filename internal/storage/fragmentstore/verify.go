@@ -38,6 +38,12 @@ func (s *Store) CheckPresence(key video.CopyKey) (videoID string, err error) {
 // copy's video ID if the header is readable. Errors other than ErrNotFound and ErrDamaged are
 // transient.
 func (s *Store) Verify(key video.CopyKey, scheduler Scheduler) (videoID string, err error) {
+	defer func() {
+		// The scrub's cursor may pass the copy before the next probe.
+		if diskIndex, found := s.Locate(key); found && errors.Is(err, ErrDamaged) {
+			s.disks[diskIndex].saveState(s.disks[diskIndex].session.Load())
+		}
+	}()
 	s.deactivateHandle(packKey(key))
 	if videoID, err := s.checkSlowFailure(key); err != nil {
 		return videoID, err
@@ -141,12 +147,7 @@ func (v *verifier) readFromDisk(length int) (chunk *buffer.Buffer, isCached bool
 		destinations = destinations[1:]
 	}
 	isCached = nonblock.IsCached(file.GetDescriptor(), v.offset, length)
-	if !file.ReadDirect(destinations, offset) {
-		file.Evict(0, 0) // A range would leave the pages that it covers in part.
-		err = file.ReadVectorAt(destinations, offset)
-		file.Evict(offset, countBytes(destinations)) // It would displace what viewers read.
-	}
-	if err == nil && header != nil {
+	if err = readUncached(file, destinations, offset); err == nil && header != nil {
 		_, err = parseHeader(header)
 	}
 	if err != nil {
@@ -154,6 +155,16 @@ func (v *verifier) readFromDisk(length int) (chunk *buffer.Buffer, isCached bool
 		return nil, false, v.store.recordHandleDamage(v.handle, fmt.Errorf("read %d bytes at offset %d: %w", len(header)+length, offset, err))
 	}
 	return chunk, isCached, nil
+}
+
+// readUncached reads from the device, also on a file system without direct reads.
+func readUncached(file File, destinations [][]byte, offset int64) error {
+	if file.ReadDirect(destinations, offset) {
+		return nil
+	}
+	file.Evict(0, 0)                                   // A range would leave the pages that it covers in part.
+	defer file.Evict(offset, countBytes(destinations)) // It would displace what viewers read.
+	return file.ReadVectorAt(destinations, offset)
 }
 
 // parseUnitSize sets unitSize from data, which starts at offset.

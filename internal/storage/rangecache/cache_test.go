@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -102,8 +103,10 @@ func TestWritesOfAnyDayStayWithinTheCapacity(t *testing.T) {
 	require.Greater(t, totalBytes, int64(3*capacity))
 }
 
+func selectNoCopy(video.CopyKey) bool { return false }
+
 func openFlash(t *testing.T, directory string) *Flash {
-	flash, err := OpenFlash(directory, flashGranuleCount<<17)
+	flash, err := OpenFlash(directory, flashGranuleCount<<17, selectNoCopy)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, flash.Close()) })
 	return flash
@@ -126,7 +129,7 @@ func TestFlashKeepsRangesCountsAndBudgetAcrossARestart(t *testing.T) {
 	directory, film := t.TempDir(), newCopy(1, 0, 300_000)
 	first := openFlash(t, directory)
 	paths := film.storeOn(t, first)
-	_, err := OpenFlash(directory, 0)
+	_, err := OpenFlash(directory, 0, selectNoCopy)
 	require.ErrorContains(t, err, "in use")
 	require.NoError(t, first.SaveState())
 	require.NoError(t, first.Close())
@@ -154,7 +157,7 @@ func TestResizedOrEmptiedFlashIsFilledAgainAtOnce(t *testing.T) {
 	directory := t.TempDir()
 	// fillFlash pins copyCount copies from firstID up in a flash of their size, and returns how many it holds.
 	fillFlash := func(firstID, copyCount byte) (cachedCount byte) {
-		flash, err := OpenFlash(directory, int64(copyCount)*(copyBytes+minFileBytes/flashPiecesPerGranule))
+		flash, err := OpenFlash(directory, int64(copyCount)*(copyBytes+minFileBytes/flashPiecesPerGranule), selectNoCopy)
 		require.NoError(t, err)
 		var copies []video.ByteRange
 		for index := range copyCount {
@@ -208,4 +211,27 @@ func FuzzParseFileName(f *testing.F) {
 			require.Positive(t, file.getLength())
 		}
 	})
+}
+
+func TestFlashThatCannotSaveItsStateRemovesEvictedCopies(t *testing.T) {
+	directory, erased, kept := t.TempDir(), newCopy(1, 0, 30_000), newCopy(2, 0, 30_000)
+	first := openFlash(t, directory)
+	erasedPaths, keptPaths := erased.storeOn(t, first), kept.storeOn(t, first)
+	statePath := filepath.Join(first.directory, stateFileName)
+	require.NoError(t, errors.Join(first.Close(), os.Remove(statePath), os.Mkdir(statePath, 0o700)))
+	_, err := OpenFlash(directory, first.GetCapacityBytes(), func(key video.CopyKey) bool { return key == erased.key })
+	require.Error(t, err)
+	require.NoFileExists(t, erasedPaths[0])
+	require.FileExists(t, keptPaths[0])
+}
+
+func TestFlashIsNoLargerThanItsFileSystemAllows(t *testing.T) {
+	var space unix.Statfs_t
+	directory := t.TempDir()
+	require.NoError(t, unix.Statfs(directory, &space))
+	totalBytes := int64(space.Blocks) * space.Bsize
+	flash, err := OpenFlash(directory, 2*totalBytes, selectNoCopy)
+	require.NoError(t, err)
+	defer flash.Close()
+	require.Less(t, flash.GetCapacityBytes(), totalBytes)
 }

@@ -48,8 +48,9 @@ type Flash struct {
 	budget      writeBudget
 }
 
-// OpenFlash locks and indexes a directory. capacityBytes 0 selects 90% of the space available to it.
-func OpenFlash(root string, capacityBytes int64) (*Flash, error) {
+// OpenFlash locks and indexes a directory. A capacityBytes of 0, or above the space available to it, selects 90% of
+// that space. It removes the files of the copies that isEvicted selects, also if it then fails to write.
+func OpenFlash(root string, capacityBytes int64, isEvicted func(video.CopyKey) bool) (*Flash, error) {
 	f := &Flash{directory: filepath.Join(root, formatDirectoryName)}
 	if err := os.MkdirAll(f.directory, 0o700); err != nil {
 		return nil, err
@@ -58,7 +59,7 @@ func OpenFlash(root string, capacityBytes int64) (*Flash, error) {
 	if isLocked, err := f.lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, fmt.Errorf("flash directory %s is in use", root))
 	}
-	if err := f.loadFiles(capacityBytes); err != nil {
+	if err := f.loadFiles(capacityBytes, isEvicted); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -67,7 +68,7 @@ func OpenFlash(root string, capacityBytes int64) (*Flash, error) {
 // Close unlocks the directory.
 func (f *Flash) Close() error { return f.lock.Close() }
 
-func (f *Flash) loadFiles(capacityBytes int64) error {
+func (f *Flash) loadFiles(capacityBytes int64, isEvicted func(video.CopyKey) bool) error {
 	var space unix.Statfs_t
 	entries, err := os.ReadDir(f.directory)
 	if err = errors.Join(err, unix.Statfs(f.directory, &space)); err != nil {
@@ -81,7 +82,10 @@ func (f *Flash) loadFiles(capacityBytes int64) error {
 		}
 	}
 	availableBytes := int64(space.Bavail*uint64(space.Bsize)) + foundBytes
-	f.policy = newPolicy(cmp.Or(capacityBytes, availableBytes/10*9), flashGranuleCount, minFileBytes, flashPiecesPerGranule, func(file flashFile) { f.evicted = append(f.evicted, file) })
+	if capacityBytes == 0 || capacityBytes > availableBytes {
+		capacityBytes = availableBytes / 10 * 9
+	}
+	f.policy = newPolicy(capacityBytes, flashGranuleCount, minFileBytes, flashPiecesPerGranule, func(file flashFile) { f.evicted = append(f.evicted, file) })
 	f.loadState()
 	for _, file := range files {
 		f.insertPiece(file)
@@ -93,6 +97,7 @@ func (f *Flash) loadFiles(capacityBytes int64) error {
 	// Earlier writes never keep the cache from filling its free space, or from replacing what a smaller capacity has dropped.
 	keptBytes := foundBytes - droppedBytes
 	f.budget.limitSpentBytes(keptBytes - droppedBytes)
+	f.RemoveCopies(isEvicted)
 	return errors.Join(f.RemoveEvictedFiles(), f.SaveState())
 }
 
