@@ -57,6 +57,10 @@ func (o *operation) allocateAttempt() *attempt {
 func (o *operation) describeRead(stored video.Copy) transport.Read {
 	read := o.read
 	read.Key = stored.Key(o.placement.Version)
+	if len(read.FollowingLengths) > 0 { // The window may have been planned for a copy with a longer range.
+		followingCount := stored.GetRangeEnd(o.objectIndex) - o.objectIndex - 1
+		read.FollowingLengths = read.FollowingLengths[:min(len(read.FollowingLengths), max(0, followingCount))]
+	}
 	if stored.IsReplica() {
 		o.layout.locateInReplica(&read, stored, o.objectIndex)
 	} else if !stored.Range.IsWhole() {

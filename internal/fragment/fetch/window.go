@@ -84,6 +84,8 @@ func (o *operation) selectWindowCopies(ctx context.Context, count int) []selecti
 	if o.sequence.End > 0 {
 		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
 			o.window, o.copies = known, append(o.copies[:0], known.copies...)
+			// A hedge or a replacement may have handed the window to a copy whose range has ended since.
+			o.copies = slices.DeleteFunc(o.copies, func(held video.Copy) bool { return !held.Contains(o.objectIndex) })
 			selected := o.listCandidates(selection.Healthy, o.startedAt)
 			isIntact := (len(selected) == count && !known.isInterrupted || isReplica(selected)) && !o.isWindowLost(known)
 			if isIntact && o.objectIndex < known.end {
