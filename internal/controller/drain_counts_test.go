@@ -35,7 +35,16 @@ func TestHomeThatARunningDrainHasMovedIsNotCountedAsMissing(t *testing.T) {
 	})
 	placement := c.getPlacement(record)
 	placement.CreatedAt = placement.CreatedAt.AddDate(0, 0, -1)
-	term.repairer.StartScan(term.fleet.GetView(), nil).Visit(placement, []video.Copy{moved}, nil)
+	term.repairer.StartScan(term.fleet.GetView(), nil).Visit(t.Context(), placement, []video.Copy{moved}, nil)
+	require.Zero(t, term.repairer.GetDurability().DegradedVideos)
+}
+
+func TestHomesOfFinishedMovesAreNotCountedAsMissing(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	placement, term := c.getPlacement(c.upload("pilot", 1)), c.newIdleLeader()
+	placement.CreatedAt = placement.CreatedAt.AddDate(0, 0, -1)
+	require.Zero(t, term.repairer.StartScan(term.fleet.GetView(), nil).Visit(t.Context(), placement, placement.Homes[:5], nil))
 	require.Zero(t, term.repairer.GetDurability().DegradedVideos)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -54,4 +55,18 @@ func TestCopiesOfIntentsReplaceMissingHomes(t *testing.T) {
 	}
 	c.startLeader()
 	c.waitUntilConverged(0)
+}
+
+func TestReplicaIsKeptWhileFiveHomesAreMissing(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 13, 1)
+	record, term := c.upload("pilot", 1), c.newIdleLeader()
+	replica := video.NewReplica(13, video.NewCopyID(), video.ObjectRange{Count: 1})
+	require.NoError(t, term.mover.CreateCopy(t.Context(), mover.Job{Purpose: mover.PurposeReplica, Placement: c.getPlacement(record), Target: replica}))
+	for _, home := range record.Homes[:5] {
+		term.verifier.RecordState(record.Version, home, api.CopyMissing, term.fleet.GetView().Get(home.Node).Session)
+	}
+	require.ErrorContains(t, term.mover.RemoveExtra(t.Context(), record.Reference(), replica), "7 homes are readable")
+	term.verifier.RemoveStates(record.Version, record.Homes[0].IsSameFile)
+	require.NoError(t, term.mover.RemoveExtra(t.Context(), record.Reference(), replica))
 }

@@ -230,6 +230,7 @@ func (a *Auditor) prepareScan(ctx context.Context, view *health.View, isFull boo
 // applyScan acts on a scan that has succeeded.
 func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalogScan) error {
 	scan.comparison.finish(scan.isFull)
+	scan.repairs.RemoveUnconfirmedStates(scan.comparison.startedAt, scan.comparison.isCompared)
 	a.config.Collector.DeleteCopies(ctx, scan.deletedCopies)
 	a.abortOverdueUploads(ctx, scan.overdueUploads)
 

@@ -67,9 +67,11 @@ func (s *auditState) restart(session uint64) {
 type nodeAudit struct {
 	state *auditState
 	// listsKeys means that the keys in state.buckets are known, and not only the digests.
-	listsKeys             bool
-	actual, expected      control.InventoryDigests
-	differing             control.BucketSet
+	listsKeys        bool
+	actual, expected control.InventoryDigests
+	differing        control.BucketSet
+	// compared has the buckets in which the finished scan has found every absent copy.
+	compared              control.BucketSet
 	unknownBuckets        control.BucketSet
 	unknown               fileSetDigest
 	hasUnreferencedCopies bool
@@ -99,10 +101,11 @@ func (e *inventoryEntry) getCopy() video.Copy {
 }
 
 // comparison compares the inventories of several nodes with one scan of the catalog. The inventories are
-// read first, so a file that is created during the scan may look absent; a task checks again.
+// read first, so a file that is created during the scan may look absent; its node is asked again.
 type comparison struct {
-	nodes   []*nodeAudit // by NodeID; nil for a node that is not audited
-	entries []inventoryEntry
+	startedAt time.Time
+	nodes     []*nodeAudit // by NodeID; nil for a node that is not audited
+	entries   []inventoryEntry
 	// mutexes let the shards compare concurrently. Each guards the buckets of one byte of a BucketSet.
 	mutexes [len(control.BucketSet{})]sync.Mutex
 }
@@ -118,7 +121,7 @@ func (c *comparison) lockVersion(version video.Version) *sync.Mutex {
 func newComparison(view *health.View, states map[video.NodeID]*auditState, keyBudget int,
 	getInventory func(video.NodeID, *control.InventoryRequest) (*control.Inventory, error),
 ) (*comparison, error) {
-	result := &comparison{nodes: make([]*nodeAudit, len(view.ByID))}
+	result := &comparison{startedAt: time.Now(), nodes: make([]*nodeAudit, len(view.ByID))}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(concurrentInventories)
@@ -247,6 +250,12 @@ func (c *comparison) comparePlacement(placement *video.Placement) (absent, unref
 	return absent, unreferenced
 }
 
+// isCompared reports whether the scan has found the version's absent copies on a node. Call it after finish.
+func (c *comparison) isCompared(id video.NodeID, version video.Version) bool {
+	node := c.getNode(id)
+	return node != nil && node.compared.Contains(control.GetInventoryBucket(version))
+}
+
 func (c *comparison) hasUnknownEntries() bool {
 	return slices.ContainsFunc(c.entries, func(entry inventoryEntry) bool { return entry.isUnknown() })
 }
@@ -280,6 +289,9 @@ func (c *comparison) finish(isFull bool) {
 			isDifferent := !node.listsKeys && state.buckets.Contains(bucket) && node.actual[bucket] != node.expected[bucket]
 			if isDifferent || !isSettled && node.unknownBuckets.Contains(bucket) {
 				node.differing.Add(bucket)
+			}
+			if state.buckets.Contains(bucket) && !isDifferent {
+				node.compared.Add(bucket)
 			}
 		}
 		state.buckets, state.isNarrowed = node.differing, true

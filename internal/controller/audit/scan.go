@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sovira/vodstore/internal/controller/gc"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/mover"
@@ -147,9 +149,18 @@ func (s *catalogScan) countOnDrainingNodes(copies []video.Copy, count func(*Drai
 
 func (s *catalogScan) scanPlacements(ctx context.Context, shardIndex int) (err error) {
 	recordCount := 0
+	var confirmations errgroup.Group
+	confirmations.SetLimit(loop.ConcurrentCalls)
 	visit := func(placement *video.Placement) error {
 		recordCount++
-		s.visitPlacement(placement)
+		if absent, unreferenced := s.comparison.comparePlacement(placement); len(absent) == 0 {
+			s.visitPlacement(ctx, placement, nil, unreferenced)
+		} else {
+			confirmations.Go(func() error { // It may call the nodes of the absent copies.
+				s.visitPlacement(ctx, placement, absent, unreferenced)
+				return nil
+			})
+		}
 		return nil
 	}
 	if s.isFull {
@@ -157,15 +168,15 @@ func (s *catalogScan) scanPlacements(ctx context.Context, shardIndex int) (err e
 	} else {
 		err = s.catalog.ScanNodePlacements(ctx, shardIndex, s.nodes, visit)
 	}
+	_ = confirmations.Wait() // None fails.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recordCount, s.entryCount = s.recordCount+recordCount, s.entryCount+recordCount
 	return err
 }
 
-func (s *catalogScan) visitPlacement(placement *video.Placement) {
-	absent, unreferenced := s.comparison.comparePlacement(placement)
-	missingCount := s.repairs.Visit(placement, absent, unreferenced)
+func (s *catalogScan) visitPlacement(ctx context.Context, placement *video.Placement, absent, unreferenced []video.Copy) {
+	missingCount := s.repairs.Visit(ctx, placement, absent, unreferenced)
 	hasCrowdCopies := slices.ContainsFunc(placement.Extras, mover.IsCrowdCopy)
 	if !hasCrowdCopies && len(s.drains) == 0 {
 		return

@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	maxVerifiedVersions = 100_000
-	// A result is remembered, so that repeated reports do not cause repeated verifications.
-	badRetention    = 10 * time.Minute
-	intactRetention = 10 * time.Second
+	// maxVerifiedVersions holds the copies of 7 emptied servers of 270,000 copies each.
+	maxVerifiedVersions = 2_000_000
+	// A node repeats its reports of corrupt copies. A missing copy does not expire, because an audit may take longer.
+	corruptRetention = 10 * time.Minute
+	intactRetention  = 10 * time.Second
 	// presenceTimeout bounds a check that reads no block of the copy.
 	presenceTimeout = 30 * time.Second
 )
@@ -24,17 +25,24 @@ const (
 // verifiedCopy is the state that a storage node has reported for one of its copies.
 type verifiedCopy struct {
 	video.Copy
-	state     api.CopyState
-	session   uint64 // of the node; a later session may have other files
-	expiresAt time.Time
+	state      api.CopyState
+	session    uint64 // of the node; a later session may have other files
+	recordedAt time.Time
+}
+
+func (c *verifiedCopy) isExpired(now time.Time) bool {
+	if c.state == api.CopyCorrupt {
+		return now.Sub(c.recordedAt) >= corruptRetention
+	}
+	return c.state != api.CopyMissing && now.Sub(c.recordedAt) >= intactRetention
 }
 
 func (c *verifiedCopy) isValid(view *View) bool {
-	return c.session >= view.Get(c.Node).Session && view.CreatedAt.Before(c.expiresAt)
+	return c.session >= view.Get(c.Node).Session && !c.isExpired(view.CreatedAt)
 }
 
-// Verifier has storage nodes check their copies. It holds the recent results in a bounded cache:
-// nodes, readers and audits report a bad copy again until it is replaced.
+// Verifier has storage nodes check their copies, and is the one record of those that are missing or corrupt. The nodes
+// keep the durable evidence: in each session they report their damage again, and an audit finds what they lack.
 type Verifier struct {
 	fleet     *Fleet
 	mutex     sync.Mutex
@@ -71,19 +79,57 @@ func (v *Verifier) VerifyCopy(ctx context.Context, placement *video.Placement, t
 	return state, result.Problem
 }
 
+// ConfirmMissing reports whether target, which an inventory lacks, is missing. It asks the node unless that is
+// known, because the copy may have been written after the inventory. The node reads no disk.
+func (v *Verifier) ConfirmMissing(ctx context.Context, version video.Version, target video.Copy) bool {
+	view := v.fleet.GetView()
+	if v.GetStates(version, view).Get(target) != api.CopyMissing {
+		request := &control.VerifyRequest{Key: target.Key(version), PresenceOnly: true, IndexOnly: true}
+		if result, err := Call(ctx, v.fleet, target.Node, presenceTimeout, control.VerifyCopy, request); err != nil || !result.Missing {
+			return false
+		}
+	}
+	v.RecordState(version, target, api.CopyMissing, view.Get(target.Node).Session)
+	return true
+}
+
+// RemoveUnconfirmedStates drops the missing copies that an audit has compared and not confirmed, since they
+// have returned or are no longer referenced. It reports whether there was one.
+func (v *Verifier) RemoveUnconfirmedStates(auditedAt time.Time, isCompared func(video.NodeID, video.Version) bool) (hasRemoved bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for version := range v.byVersion {
+		v.removeLocked(version, func(result verifiedCopy) bool {
+			isUnconfirmed := result.state == api.CopyMissing && result.recordedAt.Before(auditedAt) && isCompared(result.Node, version)
+			hasRemoved = hasRemoved || isUnconfirmed
+			return isUnconfirmed
+		})
+	}
+	return hasRemoved
+}
+
+// CountReadableHomes returns the homes of placement that are neither unavailable nor known to be bad.
+func (v *Verifier) CountReadableHomes(placement *video.Placement) (count int) {
+	view := v.fleet.GetView()
+	known := v.GetStates(placement.Version, view)
+	for _, home := range placement.Homes {
+		if view.GetCopyLevel(placement.Version, home) >= Unknown && !known.IsBad(home) {
+			count++
+		}
+	}
+	return count
+}
+
 // RecordState caches the state of target in a session of its node, and reports whether it is new.
 func (v *Verifier) RecordState(version video.Version, target video.Copy, state api.CopyState, session uint64) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	next := verifiedCopy{target, state, session, time.Now().Add(intactRetention)}
-	if IsBadState(state) {
-		next.expiresAt = time.Now().Add(badRetention)
-	}
+	next := verifiedCopy{omitObjects(target), state, session, time.Now()}
 	results, isKnown := v.byVersion[version]
 	if index := slices.IndexFunc(results, func(other verifiedCopy) bool { return other.IsSameFile(target) }); index >= 0 {
 		previous := results[index]
 		results[index] = next
-		return IsBadState(previous.state) != IsBadState(state) || previous.session != session || time.Now().After(previous.expiresAt)
+		return IsBadState(previous.state) != IsBadState(state) || previous.session != session || previous.isExpired(next.recordedAt)
 	}
 	if !isKnown && len(v.byVersion) >= maxVerifiedVersions {
 		return false

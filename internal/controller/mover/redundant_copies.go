@@ -80,17 +80,19 @@ func (m *Mover) isAbsent(ctx context.Context, intent catalog.CopyIntent) bool {
 	return err == nil && result.Missing
 }
 
-// RemoveExtra retires extra, or returns an error if its home is not intact.
+// RemoveExtra retires extra, or returns an error if its home is not intact, or the homes cannot restore a read replica.
 func (m *Mover) RemoveExtra(ctx context.Context, reference video.Reference, extra video.Copy) error {
-	if !extra.IsReplica() {
-		placement, err := m.LoadVersion(ctx, reference)
-		if err != nil {
-			return err
-		}
-		if state := m.verifyHome(ctx, placement, extra); state != api.CopyHealthy {
-			return fmt.Errorf("extra copy %s is kept: its home is %s, expected %s", extra.Key(reference.Version), state, api.CopyHealthy)
-		}
+	placement, err := m.LoadVersion(ctx, reference)
+	if err != nil {
+		return err
 	}
-	_, err := m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.RemoveExtra, Copy: extra})
+	if extra.IsReplica() {
+		if count := m.config.Verifier.CountReadableHomes(placement); count < video.DataFragments {
+			return fmt.Errorf("read replica %s is kept: %d homes are readable, expected %d", extra.Key(reference.Version), count, video.DataFragments)
+		}
+	} else if state := m.verifyHome(ctx, placement, extra); state != api.CopyHealthy {
+		return fmt.Errorf("extra copy %s is kept: its home is %s, expected %s", extra.Key(reference.Version), state, api.CopyHealthy)
+	}
+	_, err = m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.RemoveExtra, Copy: extra})
 	return err
 }

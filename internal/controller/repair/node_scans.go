@@ -130,7 +130,7 @@ func (r *Repairer) scanImpairedNodes(ctx context.Context) {
 		}
 		scan, err := r.scanNodes(ctx, view, slices.Collect(maps.Keys(nodes)), &pacer)
 		if err == nil {
-			r.missingFragments.removeOlder(scan.missingGeneration, scan.missingOverflow, r.queue.contains)
+			r.missingFragments.removeOlder(scan.missingGeneration, scan.missingOverflow, nil)
 			r.droppedRepairCount.Store(scan.droppedRepairCount)
 			r.countedConditions.Store(current)
 		}
@@ -157,7 +157,7 @@ func (r *Repairer) scanNodes(ctx context.Context, view *health.View, nodes []vid
 	err := loop.ForEachShard(r.scanner.ShardCount(), func(shardIndex int) error {
 		return r.scanner.ScanNodePlacements(ctx, shardIndex, nodes, func(placement *video.Placement) error {
 			recordCount.Add(1)
-			scan.Visit(placement, nil, nil)
+			scan.Visit(ctx, placement, nil, nil)
 			return nil
 		})
 	})

@@ -196,10 +196,3 @@ func (q *taskQueue) contains(version video.Version) bool {
 	defer q.mutex.Unlock()
 	return q.tasks[version] != nil || q.claimed[version]
 }
-
-// isClaimed reports whether the version's homes are being changed.
-func (q *taskQueue) isClaimed(version video.Version) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.claimed[version]
-}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -11,9 +12,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 )
-
-// uploadCompletionTime is how long after its CreatedAt a version's files may still appear on their nodes.
-const uploadCompletionTime = 10 * time.Second
 
 // Scan assesses the versions of one pass over the catalog, and queues those that need work.
 type Scan struct {
@@ -28,7 +26,6 @@ type Scan struct {
 	mutex                           sync.Mutex // guards rebalancer and the following fields
 	summary                         ScanSummary
 	missingOverflow, excessOverflow histogram
-	hasMissingFragments             bool
 	displacedCount                  int64
 	// The copies of the tasks that the queue could not hold.
 	droppedRepairCount, droppedMoveCount int64
@@ -59,9 +56,12 @@ func (r *Repairer) StartScan(view *health.View, rebalancer *Rebalancer) *Scan {
 }
 
 // Visit assesses one version, and returns the number of fragments that it lacks. absent and
-// unreferenced are the differences that an audit has found. It may be called concurrently.
-func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Copy) (missingCount int) {
-	state := versionState{placement, s.view, s.repairer.config.Verifier.GetStates(placement.Version, s.view), unreferenced}
+// unreferenced are the differences that an audit has found. An absent copy counts once its node has confirmed
+// that. It may be called concurrently.
+func (s *Scan) Visit(ctx context.Context, placement *video.Placement, absent, unreferenced []video.Copy) (missingCount int) {
+	verifier := s.repairer.config.Verifier
+	missing := slices.DeleteFunc(slices.Clone(absent), func(presumed video.Copy) bool { return !verifier.ConfirmMissing(ctx, placement.Version, presumed) })
+	state := versionState{placement, s.view, verifier.GetStates(placement.Version, s.view), unreferenced}
 	isOnImpairedNode := func(stored video.Copy) bool {
 		return int(stored.Node) >= len(s.isImpaired) || s.isImpaired[stored.Node]
 	}
@@ -77,19 +77,15 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 	}
 	var needs assessment
 	if needsAssessment {
+		// A long scan would otherwise overwrite a count with one that omits the latest failures.
+		state.view = s.repairer.config.Fleet.GetView()
+		state.known = verifier.GetStates(placement.Version, state.view)
+		for _, confirmed := range missing { // The verifier may be full.
+			state.known.Set(confirmed, api.CopyMissing)
+		}
 		needs = state.assess()
 	}
 	missingCount = needs.missingCount
-	if len(absent) > 0 {
-		for _, presumed := range absent {
-			state.known.Set(presumed, api.CopyMissing)
-		}
-		// The inventories may precede the files of an upload or of a running task, so only a task may give their version a first count.
-		hasNewFiles := s.view.GetClusterTime().Sub(placement.CreatedAt) <= uploadCompletionTime || s.repairer.queue.isClaimed(placement.Version)
-		if needs = state.assess(); !hasNewFiles || s.repairer.missingFragments.contains(placement.Version) {
-			missingCount = needs.missingCount
-		}
-	}
 	next := &task{reference: placement.Reference(), priority: needs.getPriority(), copyCount: len(needs.replacements), absent: absent, unreferenced: unreferenced}
 
 	s.mutex.Lock()
@@ -109,8 +105,7 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 }
 
 func (s *Scan) recordCounts(placement *video.Placement, missingCount, excessCount int) {
-	s.hasMissingFragments = s.hasMissingFragments || missingCount > 0
-	// The view may be old, so only a task or removeOlder may clear a count.
+	// The record may be old, so only a task or removeOlder may clear a count.
 	if missingCount > 0 && !s.repairer.missingFragments.set(placement.Reference(), missingCount) {
 		s.missingOverflow[missingCount]++
 	}
@@ -143,11 +138,19 @@ func (s *Scan) queueTask(next *task) {
 	}
 }
 
+// RemoveUnconfirmedStates follows an audit that began at auditedAt and has succeeded. isCompared selects the copies
+// that it has passed to Visit if they are absent.
+func (s *Scan) RemoveUnconfirmedStates(auditedAt time.Time, isCompared func(video.NodeID, video.Version) bool) {
+	if s.repairer.config.Verifier.RemoveUnconfirmedStates(auditedAt, isCompared) {
+		s.repairer.isScanRequested.Store(true)
+	}
+}
+
 // Finish ends an audit's scan. isFull means that it has visited every version.
 func (s *Scan) Finish(isFull bool) ScanSummary {
 	r := s.repairer
-	if s.hasMissingFragments {
-		r.isScanRequested.Store(true) // corrects what this scan has counted from old records
+	if len(r.missingFragments.getHistogram()) > 0 {
+		r.isScanRequested.Store(true) // corrects the counts from old records, and those of the copies that have returned
 	}
 	r.rebalance.finishScan(s.rebalancer, r.config.MoveGrace)
 	r.droppedMoveCount.Store(s.droppedMoveCount)

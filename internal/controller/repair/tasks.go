@@ -80,6 +80,9 @@ func (r *Repairer) runTask(ctx context.Context, next *task, class *classState) e
 // reassess assesses state under the current health of the nodes, and updates the version's counts.
 func (r *Repairer) reassess(state *versionState) assessment {
 	state.view = r.config.Fleet.GetView()
+	for stored, copyState := range r.config.Verifier.GetStates(state.Version, state.view) { // found since the task began
+		state.known.Set(stored, copyState)
+	}
 	needs := state.assess()
 	r.missingFragments.set(state.Reference(), needs.missingCount)
 	zoneHomeCount, _ := findFullestZone(&state.Homes, state.view)

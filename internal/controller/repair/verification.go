@@ -23,9 +23,8 @@ func (r *Repairer) ReportDamaged(server *health.Server) {
 		r.config.Logger.Warn("damaged copy", "storage_node", server.Name, "video_id", damaged.VideoID, "copy", key.String())
 		if video.ValidateStoredID(damaged.VideoID) == nil {
 			r.queue.push(&task{reference: video.Reference{ID: damaged.VideoID, Version: key.Version}, priority: priorityRepair, copyCount: 1})
-		} else {
-			r.isScanRequested.Store(true) // Only a scan can map a version to its video ID.
 		}
+		r.isScanRequested.Store(true) // A scan counts the version while its task waits, and finds it without a video ID.
 	}
 }
 

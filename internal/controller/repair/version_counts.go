@@ -54,13 +54,13 @@ func (c *versionCounts) startGeneration() uint32 {
 }
 
 // removeOlder follows a scan that visited every version with a count. It drops the entries that were
-// not set since, except those for which isPending is true.
+// not set since, except those for which isPending, unless nil, is true.
 func (c *versionCounts) removeOlder(generation uint32, overflow histogram, isPending func(video.Version) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.overflow = overflow
 	for version, entry := range c.entries {
-		if entry.generation < generation && !isPending(version) {
+		if entry.generation < generation && (isPending == nil || !isPending(version)) {
 			c.stored[entry.fragmentCount]--
 			delete(c.entries, version)
 		}
