@@ -26,7 +26,7 @@ They are in different logs, so each must find the other. The deletion marks the 
 
 ## Cost
 
-- One catalog read for each pack is now serial.
+- One catalog read for each pack is now serial. 1,000 PUTs of 250 kB on 10 connections took 3.9, 3.5 and 3.5 s, and 3.2, 3.7 and 3.4 s with a gateway of v0.8.0 (alternating runs, all nodes on 4 cores, one metadata member).
 - A deletion of a bucket writes two packs, and reads each of its directories.
 - A retained version with over 16 objects keeps one pack. A log with uncommitted changes keeps one empty pack.
 - A GET from the trash reads the manifest, and looks the video up once a second.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestKeysAndVideosAgree(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"RepeatedCalls": h.testRepeatedCalls, "CommitOptions": h.testCommitOptions, "MediaPlaylistBesideMPD": h.testMediaPlaylistBesideMPD,
 		"CommitOverTrash": h.testCommitOverTrash, "WithdrawnCommit": h.testWithdrawnCommit, "DownloadAcrossMoves": h.testDownloadAcrossMoves,
-		"ContinuationToken":  h.testContinuationToken,
+		"ContinuationToken": h.testContinuationToken, "OverwrittenCompletion": h.testOverwrittenCompletion,
 		"PutAndDeleteBucket": h.testPutAndDeleteBucket, "StagedDeletions": h.testStagedDeletions, "QuotaOfLiveObjects": h.testQuotaOfLiveObjects,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -135,6 +136,10 @@ func (h *harness) testCommitOverTrash(t *testing.T) {
 	require.NoError(t, putObject(t, h.endpoints[1], prefix+"master.m3u8", objects[prefix+"master.m3u8"]))
 	h.commitPrefix(t, prefix)
 	requireObjects(t, h.endpoints[0], prefix, objects)
+
+	h.removeObject(t, prefix+"master.m3u8")
+	require.NoError(t, h.api.DeleteVideo(t.Context(), "trashed"))
+	requireObjects(t, h.endpoints[1], prefix, nil)
 }
 
 // A PUT without the end of its body holds the commit back, until the delete has been acknowledged.
@@ -250,6 +255,31 @@ func (h *harness) testContinuationToken(t *testing.T) {
 		listed = append(listed, page.Contents[0].Key)
 	}
 	require.Equal(t, keys, listed)
+}
+
+// The PUTs share the completion's pack, or follow it at once.
+func (h *harness) testOverwrittenCompletion(t *testing.T) {
+	const key, writerCount, roundCount = "vod/overwritten/a", 4, 8
+	var isDone atomic.Bool
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer isDone.Store(true)
+	for range writerCount {
+		writers.Go(func() {
+			for !isDone.Load() {
+				assert.NoError(t, putObject(t, h.endpoints[0], key, []byte("put")))
+			}
+		})
+	}
+	endpoint := minio.Core{Client: h.endpoints[0]}
+	for range roundCount {
+		uploadID, err := endpoint.NewMultipartUpload(t.Context(), bucket, key, minio.PutObjectOptions{})
+		require.NoError(t, err)
+		part, err := endpoint.PutObjectPart(t.Context(), bucket, key, uploadID, 1, bytes.NewReader([]byte("part")), 4, minio.PutObjectPartOptions{})
+		require.NoError(t, err)
+		_, err = endpoint.CompleteMultipartUpload(t.Context(), bucket, key, uploadID, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, minio.PutObjectOptions{})
+		require.NoError(t, err)
+	}
 }
 
 func TestRemovalsNeedNoFreeSpace(t *testing.T) {

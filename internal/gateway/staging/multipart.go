@@ -149,8 +149,14 @@ func (s *Store) CompleteUpload(ctx context.Context, bucket, key, uploadID string
 		if err := s.appendToLog(ctx, d, nil, operation{Kind: completeUpload, Object: object, Parts: parts}); err != nil {
 			return err
 		}
-		_, err := plan() // The operation has no effect if an abort or another part has preceded it.
-		return err
+		// The operation has no effect if an abort or another part has preceded it.
+		refusal, err := readView(ctx, s, d, func(v *view) error {
+			if _, wasCompleted := v.CompletedUploads[uploadID]; wasCompleted {
+				return nil
+			}
+			return v.planCompletion(key, uploadID, parts).err
+		})
+		return cmp.Or(err, refusal)
 	}
 	if d.isSingleFile() {
 		err = s.runCommit(ctx, d, complete)

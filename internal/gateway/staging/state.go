@@ -96,14 +96,19 @@ type state struct {
 	DiscardedAt position `cbor:",omitempty"`
 	// OrderLimit is the highest of the successful commits.
 	OrderLimit uint64 `cbor:",omitempty"`
+	// CompletedUploads has the times of those within completionRetention of the last, whose objects may have been overwritten.
+	CompletedUploads map[string]time.Time `cbor:",omitempty"`
 }
+
+// completionRetention exceeds the time in which a completion checks its result.
+const completionRetention = 5 * time.Minute
 
 func newState(start position) *state {
 	return &state{Start: start, Staged: map[string]*Object{}, Uploads: map[string]*Object{}, Parts: map[string]map[int]*Object{}}
 }
 
 func (s *state) clone() *state {
-	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit}
+	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit, maps.Clone(s.CompletedUploads)}
 	for id, parts := range s.Parts {
 		cloned.Parts[id] = maps.Clone(parts)
 	}
@@ -204,6 +209,7 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 		if extents, isComplete := s.joinParts(object.UploadID, operation.Parts); isComplete {
 			object.Extents, s.Staged[object.Key] = extents, object
 			s.removeUpload(object.UploadID)
+			s.recordCompletion(object)
 		}
 	case abortUpload:
 		s.removeUpload(object.UploadID)
@@ -250,6 +256,16 @@ func (s *state) unloadArchives() {
 			s.editSnapshot(index, func(edited *snapshot) { edited.Objects = nil })
 		}
 	}
+}
+
+func (s *state) recordCompletion(completed *Object) {
+	if s.CompletedUploads == nil {
+		s.CompletedUploads = map[string]time.Time{}
+	}
+	maps.DeleteFunc(s.CompletedUploads, func(_ string, completedAt time.Time) bool {
+		return completed.ModifiedAt.Sub(completedAt) > completionRetention
+	})
+	s.CompletedUploads[completed.UploadID] = completed.ModifiedAt
 }
 
 func (s *state) removeUpload(id string) {
