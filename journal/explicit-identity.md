@@ -18,7 +18,7 @@ Directories in use already have the file. Without it a disk is `failed`.
 
 The first plan was to delete all three. Two reproductions, which run with `--auto-format`, need the third.
 
-**Cost.** After a rebuild without a backup, the catalog has no mount points until each node has started once. In that start, `--auto-format` accepts a bare mount point, and any node accepts a formatted directory that was left below one.
+**Cost.** After a rebuild without a backup, the catalog has no mount points until each node has started once. A node's other disks [supply them](bugs/bare_mount_point_accepted_after_rebuild.md). If all its disks are unmounted in that start, `--auto-format` accepts a bare mount point, and any node accepts a formatted directory that was left below one.
 
 `format` deletes nothing, and has no `--force`. It accepts a directory that has only `copies`, so that fragments outlast a lost `storage.json`. It refuses a marker log, which would otherwise count for another node.
 

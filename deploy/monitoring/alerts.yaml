@@ -44,7 +44,7 @@ groups:
         annotations:
           summary: "Uploads get 503 for the reason {{ $labels.reason }}. See vodstore status."
       - alert: VodstoreTooFewNodesHaveSpace
-        expr: count(sum by (instance) (vodstore_storage_disk_free_bytes) / sum by (instance) (vodstore_storage_disk_total_bytes) > 0.05) < 12
+        expr: sum(sum by (instance) (vodstore_storage_disk_free_bytes) / sum by (instance) (vodstore_storage_disk_total_bytes) > bool 0.05) < 12
         for: 10m
         labels: {severity: critical}
         annotations:
