@@ -53,7 +53,7 @@ func (v *mergedVersion) getLatestRecord() *video.Record {
 	return &v.stored.Record
 }
 
-// planTrash gives each deleted video of the ID one entry in the trash: the last of the versions that share a FirstCreatedAt.
+// planTrash gives each deleted video of the ID an entry in the trash: the last of the versions that share a FirstCreatedAt.
 // A delete during a rebuild may have found an earlier version, or none.
 func (p *videoPlanner) planTrash(recovery *catalog.VideoRecovery, state *catalog.VideoState, evidence *videoEvidence, versions []*mergedVersion, newest *mergedVersion) {
 	markedOrder := getTrashOrder(state, evidence)
@@ -84,6 +84,11 @@ func (p *videoPlanner) planTrash(recovery *catalog.VideoRecovery, state *catalog
 	}
 	if recovery.Deletions.TrashOrder = order; order > evidence.trashOrder {
 		evidence.raisedDeletion = new(state.NewDeletionMarker(order, true))
+	}
+	for _, merged := range versions { // A failback or a mirror moves single versions of a video to the trash.
+		if record := merged.getLatestRecord(); record != nil && merged.isTrashed && !record.Deletion.IsZero() && state.Takedown == nil {
+			merged.deletion, merged.trashExpiresAt = record.Deletion, record.ExpiresAt
+		}
 	}
 	for _, merged := range lastVersions {
 		record := merged.getLatestRecord()
