@@ -130,6 +130,13 @@ func (c *catalogAdoptCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer adopter.Close()
+		list.Versions = slices.DeleteFunc(list.Versions, func(version *recovery.AmbiguousVersion) bool {
+			isSkipped := c.All && video.IsStagingID(version.ID)
+			if isSkipped {
+				fmt.Fprintf(os.Stderr, "Skipped %s %s, which holds unacknowledged S3 writes: run vodstore catalog purge.\n", version.ID, version.Version)
+			}
+			return isSkipped
+		})
 		failedCount := 0
 		for batch := range slices.Chunk(list.Versions, adoptionBatchSize) {
 			for index, err := range adopter.AdoptVersions(ctx, batch) {

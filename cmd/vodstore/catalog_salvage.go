@@ -129,6 +129,8 @@ func describeWrite(write *recovery.LostWrite) string {
 	detail := fmt.Sprintf("%s, %d fragments, is retained", writtenAt, write.FragmentCount)
 	if write.IsCurrent {
 		detail = fmt.Sprintf("%s, %d fragments, becomes current", writtenAt, write.FragmentCount)
+	} else if video.IsStagingID(write.ID) {
+		detail = fmt.Sprintf("%s, %d fragments, S3 writes", writtenAt, write.FragmentCount)
 	} else if write.IsTrashed {
 		detail = fmt.Sprintf("%s, %d fragments, goes to the trash", writtenAt, write.FragmentCount)
 	}

@@ -10,16 +10,19 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/adminapi"
 	"github.com/sovira/vodstore/internal/gateway/s3api"
 	"github.com/sovira/vodstore/internal/gateway/staging"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // stagingMemoryDivisor gives the memory of staged S3 objects from that of uploads.
 const stagingMemoryDivisor = 4
 
 func (g *gateway) newStagingStore(ctx context.Context) *staging.Store {
-	return staging.New(ctx, staging.Config{
+	store := staging.New(ctx, staging.Config{
 		Videos: g.videos, CheckReady: g.checkStagingReady, MemoryBytes: divideMemory(&g.config).uploads / stagingMemoryDivisor,
 		CheckWritable: g.rest.Site.CheckWritable, Pauses: &g.pauses,
 	})
+	control.ReplayPacks.Handle(g.node.Mux, store.ReplayPacks)
+	return store
 }
 
 func (g *gateway) checkStagingReady(ctx context.Context) error {

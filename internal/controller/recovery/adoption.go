@@ -83,7 +83,9 @@ func (a *Adopter) AdoptVersions(ctx context.Context, versions []*AmbiguousVersio
 
 // buildRecord reads the whole source, which verifies every object and yields the size and the SHA-256.
 func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*video.Record, error) {
-	if count := version.CountFragments(); count < video.DataFragments {
+	if video.IsStagingID(version.ID) {
+		return nil, errors.New("it holds S3 writes that were never acknowledged, and would undo later ones: purge it")
+	} else if count := version.CountFragments(); count < video.DataFragments {
 		return nil, fmt.Errorf("%d fragments are available, expected at least %d", count, video.DataFragments)
 	}
 	placement, priority := version.newPlacement(version.wholeCopies), fetch.Priority{Background: true}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -66,11 +67,13 @@ func (w *LostWrite) IsTakedown() bool {
 type Salvage struct {
 	// NodeNames are those whose markers were read.
 	NodeNames []string
-	// Writes are sorted by video ID.
+	// Writes are sorted by video ID. Those of S3 come last, because the keys of a commit need its version.
 	Writes []LostWrite
 
-	catalog *catalog.Catalog
-	pass    *rebuildPass
+	catalog   *catalog.Catalog
+	client    *http.Client
+	pass      *rebuildPass
+	rebuiltAt time.Time
 	// evidence and histories have only the videos that may have Writes.
 	evidence  evidenceSet
 	histories map[string]commitHistory
@@ -96,7 +99,7 @@ func ListLostWrites(ctx context.Context, store *catalog.Catalog, client *http.Cl
 	pass.coverage.discardedLogs = slices.DeleteFunc(rebuild.DiscardedLogs, func(log cluster.DiscardedLog) bool {
 		return log.Incarnation == rebuild.Incarnation && slices.Contains(rebuild.LostNodes, log.FirstNode)
 	})
-	salvage := &Salvage{catalog: store, pass: pass, evidence: evidenceSet{}}
+	salvage := &Salvage{catalog: store, client: client, pass: pass, rebuiltAt: rebuild.CompletedAt, evidence: evidenceSet{}}
 	for _, source := range sources {
 		salvage.NodeNames = append(salvage.NodeNames, source.Name)
 	}
@@ -119,6 +122,8 @@ func ListLostWrites(ctx context.Context, store *catalog.Catalog, client *http.Cl
 		return nil, err
 	}
 	slices.SortStableFunc(salvage.Writes, func(a, b LostWrite) int { return cmp.Compare(a.ID, b.ID) })
+	packCount := sort.Search(len(salvage.Writes), func(index int) bool { return !video.IsStagingID(salvage.Writes[index].ID) })
+	salvage.Writes = slices.Concat(salvage.Writes[packCount:], salvage.Writes[:packCount])
 	return salvage, nil
 }
 
@@ -167,6 +172,9 @@ func (s *Salvage) listWrites(ctx context.Context, ids []string) (writes []LostWr
 func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState, evidence *videoEvidence) (writes []LostWrite) {
 	planner := s.pass.newReadOnlyPlanner(ctx, s.catalog.Now())
 	state.Takedown = nil // The last rebuild has applied it.
+	if video.IsStagingID(state.ID) {
+		return s.listPackWrites(planner, state, evidence)
+	}
 	lost := newLostHistory(state, evidence, s.histories[state.ID], s.catalog.Now())
 	versions, newest := planner.mergeVersions(lost.getStateWithoutRestrictions(), evidence)
 	slices.SortFunc(versions, func(a, b *mergedVersion) int { return cmp.Compare(b.order, a.order) })
@@ -249,6 +257,9 @@ func locateFragments(planner *videoPlanner, merged *mergedVersion) (record *vide
 // ApplyWrites makes new writes of those of one video's Writes that isSelected accepts, and returns the ones that it has applied. A write that
 // publishes content also selects the video's takedowns. Before each it compares the markers with the catalog again, and so omits what a client has superseded.
 func (s *Salvage) ApplyWrites(ctx context.Context, id string, isSelected func(*LostWrite) bool) (applied []LostWrite, err error) {
+	if video.IsStagingID(id) {
+		return s.applyPackWrites(ctx, id, isSelected)
+	}
 	evidence := s.evidence[id]
 	if len(evidence.notices) > 0 || evidence.takedownOrder > 0 { // The gateways have a purge hook.
 		s.catalog.EnablePurgeNotices(catalog.PurgeDelay)
@@ -270,6 +281,10 @@ func (s *Salvage) ApplyWrites(ctx context.Context, id string, isSelected func(*L
 		}
 		applied = append(applied, writes[index])
 	}
+}
+
+func (w *LostWrite) newFragmentCountError() error {
+	return fmt.Errorf("version %s: %d fragments are available, expected at least %d", w.Version, w.FragmentCount, video.DataFragments)
 }
 
 func (w *LostWrite) isSame(other LostWrite) bool {
@@ -307,7 +322,7 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 		}
 	case WriteUpload:
 		if write.FragmentCount < video.DataFragments {
-			return fmt.Errorf("version %s: %d fragments are available, expected at least %d", write.Version, write.FragmentCount, video.DataFragments)
+			return write.newFragmentCountError()
 		}
 		return s.catalog.SalvageVersion(ctx, *write.record, write.IsCurrent)
 	}

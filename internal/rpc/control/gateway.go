@@ -12,6 +12,18 @@ import (
 // PollGateway is called by the leading controller on every gateway once a second.
 const PollGateway Procedure[GatewayPoll, GatewayReport] = "/vodstore.v1.Gateway/Poll"
 
+// ReplayPacks is called by a salvage. It repeats the S3 writes of one log that the catalog has lost, except those that later ones have superseded.
+const ReplayPacks Procedure[LostPacks, Empty] = "/vodstore.v1.Gateway/ReplayPacks"
+
+// LostPacks are versions of the staging ID that have files, but no record.
+type LostPacks struct {
+	ID string
+	// Records has the markers of their records.
+	Records []video.Marker
+	// ErasureOrder is that of the log's lost erasure, or 0.
+	ErasureOrder uint64
+}
+
 // GatewayPoll delivers the plan.
 type GatewayPoll = gatewayPoll[*model.Plan]
 

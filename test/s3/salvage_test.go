@@ -1,0 +1,111 @@
+package s3_test
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
+)
+
+func (h *harness) startNodes(t *testing.T, names []string) {
+	for _, name := range names {
+		require.NoError(t, h.Restart(name))
+	}
+}
+
+func (h *harness) waitForStorageNodes(t *testing.T, state api.NodeState, expected []string) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		nodes, err := h.api.ListNodes(t.Context())
+		require.NoError(collect, err)
+		var names []string
+		for _, node := range nodes {
+			if node.State == state && node.Role == string(cluster.RoleStorage) && !node.Down {
+				names = append(names, node.Name)
+			}
+		}
+		require.ElementsMatch(collect, expected, names)
+	}, waitTimeout, pollInterval)
+}
+
+// addStorageNodes returns once the markers of the new nodes count.
+func (h *harness) addStorageNodes(t *testing.T, count int) (names []string) {
+	for range count {
+		name, err := h.PlanStorageNode()
+		require.NoError(t, err)
+		names = append(names, name)
+	}
+	h.RestartAndWait(t, names...)
+	all := h.ListNames(cluster.RoleStorage)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for _, name := range all {
+			require.EqualValues(collect, len(all), markerlog.New(h.GetProcess(name).DataDirectory).ReadRoster().Limit)
+		}
+	}, waitTimeout, pollInterval)
+	return names
+}
+
+// loseWrites runs write while only 12 added nodes are up, and rebuilds the catalog without them.
+func (h *harness) loseWrites(t *testing.T, write func()) (lost []string) {
+	survivors := h.ListNames(cluster.RoleStorage)
+	lost = h.addStorageNodes(t, 12)
+	for _, name := range survivors {
+		h.Kill(name)
+	}
+	h.waitForStorageNodes(t, api.NodeUp, lost)
+	write()
+	h.startNodes(t, slices.DeleteFunc(h.ReplaceCatalog(t, ""), func(name string) bool { return slices.Contains(lost, name) }))
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output, err := h.RunCatalogCommand(t, "declare-lost", append(lost, "--accept-data-loss")...)
+		require.NoError(collect, err, output)
+	}, waitTimeout, pollInterval)
+	for _, gateway := range h.Gateways {
+		require.Eventually(t, func() bool {
+			status, _ := sendRequest(t, http.MethodGet, gateway+"/v1/buckets", h.Token, nil)
+			return status == http.StatusOK
+		}, waitTimeout, pollInterval)
+	}
+	return lost
+}
+
+func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
+	h, expected := startHarness(t, 12), map[string][]byte{}
+	putKeys := func(content string, keys ...string) {
+		for _, key := range keys {
+			expected[key] = []byte(content + key)
+			require.NoError(t, putObject(t, h.endpoints[0], key, expected[key]))
+		}
+	}
+	putKeys("before", "vod/earlier/kept.ts", "vod/earlier/replaced.ts", "vod/earlier/deleted.ts")
+	listObjects(t, h.endpoints[0], "")
+	lost := h.loseWrites(t, func() {
+		// These read no stored pack: the gateway has the logs in its memory.
+		putKeys("lost", "vod/earlier/replaced.ts", "vod/earlier/rewritten.ts", "vod/new/1.ts", "vod/untouched/1.ts")
+		h.removeObject(t, "vod/earlier/deleted.ts")
+		delete(expected, "vod/earlier/deleted.ts")
+		_, err := h.api.PutBucket(t.Context(), "added", api.BucketSettings{})
+		require.NoError(t, err)
+		committed := buildPackage("vod/committed/", 2)
+		h.putObjects(t, committed)
+		h.commitPrefix(t, "vod/committed/")
+		maps.Copy(expected, committed)
+	})
+	putKeys("later", "vod/earlier/rewritten.ts", "vod/new/2.ts")
+	listObjects(t, h.endpoints[1], "") // The gateway caches the logs.
+	h.startNodes(t, lost)
+	h.waitForStorageNodes(t, api.NodeRetired, lost)
+	h.RequireCatalogCommand(t, "salvage", "--apply", "--all")
+	require.Contains(t, h.RequireCatalogCommand(t, "salvage"), "lacks 0 writes")
+	for _, endpoint := range h.endpoints {
+		requireObjects(t, endpoint, "", expected)
+		exists, err := endpoint.BucketExists(t.Context(), "added")
+		require.NoError(t, err)
+		require.True(t, exists)
+	}
+}
