@@ -7,9 +7,9 @@ type DelayKind string
 
 // The kinds of delays.
 const (
-	// DelayStall is a segment that failed or came after the buffer had run out, or a seek that took over 2 s.
+	// DelayStall is a segment that came or failed after the buffer had run out, or a seek that took over 2 s.
 	DelayStall DelayKind = "stall"
-	// DelaySlow is a segment that took over 2 s, which the buffer covered.
+	// DelaySlow is a segment that took over 2 s or failed, which the buffer covered.
 	DelaySlow DelayKind = "slow"
 	// DelayReported is a segment that was ready in time, but whose CMCD says that the buffer had run out before.
 	DelayReported DelayKind = "reported"

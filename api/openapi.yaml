@@ -99,7 +99,7 @@ paths:
     delete:
       operationId: eraseVideo
       summary: Destroy the versions of an ID that are in the trash
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/IfEntry"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200":
           description: What was destroyed, which is nothing if the trash lacks the ID.
@@ -677,7 +677,7 @@ paths:
       operationId: setPeriod
       summary: Replace the period outside of which playback gets 403
       description: Shortening it is a takedown. It does not end a withdrawal.
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/IfAvailability"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Period"}}}
@@ -690,7 +690,7 @@ paths:
     post:
       operationId: withdrawVideo
       summary: Refuse all playback until the video is published
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/IfAvailability"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200": {$ref: "#/components/responses/Availability"}
         default: {$ref: "#/components/responses/Problem"}
@@ -700,7 +700,7 @@ paths:
     post:
       operationId: publishVideo
       summary: End a withdrawal, and remove the bounds that exclude the present
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/IfAvailability"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200": {$ref: "#/components/responses/Availability"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1068,6 +1068,8 @@ components:
     PremiereIfMatch: {name: If-Match, in: header, description: "Write only if the announcement has one of these ETags or, for *, exists.", schema: {type: string}}
     PremiereIfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the announcement has none of these ETags or, for *, does not exist.", schema: {type: string}}
     AcceptedEnds: {name: accepted_ends, in: query, allowEmptyValue: true, description: "Comma-separated RFC 3339 times. If present, a node's maintenance is shortened only if it ends at one of them. The response has the earliest resulting end.", schema: {type: string}}
+    IfAvailability: {name: If-Availability, in: header, description: Write only if the period and the withdrawal are those of this JSON of an Availability., schema: {type: string}}
+    IfEntry: {name: if_entry, in: query, description: Erase only if the trash lists exactly these versions of the ID., schema: {type: array, items: {type: string}}}
     IfNotDeleted: {name: If-Not-Deleted, in: header, description: Do not create a video whose ID was deleted in the last 90 days., schema: {type: string, enum: ["true"]}}
     IfPublicRevision: {name: If-Public-Revision, in: header, description: Replace only a version whose public files have this revision. Send it with If-Match., schema: {type: string}}
     ReprDigest: {name: Repr-Digest, in: header, description: "sha-256=:BASE64: of the whole file. Other bytes get 422 and are not stored.", schema: {type: string}}

@@ -9,6 +9,8 @@ const (
 	IfNotDeletedHeader = "If-Not-Deleted"
 	// IfPublicRevisionHeader refuses an upload that would replace a version with another PublicFiles.Revision.
 	IfPublicRevisionHeader = "If-Public-Revision"
+	// IfAvailabilityHeader refuses a change of a video's Availability unless it equals the JSON in the header.
+	IfAvailabilityHeader = "If-Availability"
 	// UploadStoringHeader marks the 503 for the HEAD of a tus upload that has all its bytes and is being stored.
 	UploadStoringHeader = "Upload-Storing"
 )

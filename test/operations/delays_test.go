@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"net/http"
 	"net/url"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
@@ -65,6 +67,8 @@ func TestDelaysNameTheViewerAndTheDisk(t *testing.T) {
 	// Both gateways may have tried it.
 	require.Regexp(t, `slow +pilot +0/2.bin .* storage-\d+ did not answer`, f.requireSuccess(t, "delays", "--session", "paused node", "--stream", stall.Stream, "--since", "10m"))
 
+	t.Run("SharedRead", f.testDelayOfASharedRead)
+
 	require.NoError(t, f.cluster.Signal("gateway-1", syscall.SIGSTOP))
 	result := f.runCommand(t, nil, "delays", "--gateway", f.cluster.Gateways[0], "--token", f.cluster.Token, "--kind", "stall")
 	require.NoError(t, f.cluster.Signal("gateway-1", syscall.SIGCONT))
@@ -72,4 +76,41 @@ func TestDelaysNameTheViewerAndTheDisk(t *testing.T) {
 	require.Contains(t, result.stdout, "for one read")
 	require.Contains(t, result.stderr, "no answer from gateway-1")
 	require.Equal(t, http.StatusBadRequest, f.callAPI(t, http.MethodGet, "/v1/delays?kind=late", "").status)
+}
+
+// Two viewers wait for one read, whose servers are paused for longer than their buffers last.
+func (f *fixture) testDelayOfASharedRead(t *testing.T) {
+	record, _ := f.uploadSynthetic(t, "shared")
+	signalHomes := func(signal syscall.Signal) {
+		for _, holders := range record.Fragments[:5] {
+			require.NoError(t, f.cluster.Signal(holders[0], signal))
+		}
+	}
+	var targets []string
+	for range 2 {
+		targets = append(targets, f.cluster.Gateways[0]+listSegments(t, f.cluster.Gateways[0], record.PlaybackPath)[1].Path+"?CMCD=bl%3D1000")
+	}
+	require.Eventually(t, func() bool { return f.getStallRatio(t) == 0 }, time.Minute, 100*time.Millisecond)
+	signalHomes(syscall.SIGSTOP)
+	var requests sync.WaitGroup
+	for _, target := range targets {
+		requests.Go(func() { sendRequest(t, http.MethodGet, target, nil, nil) })
+	}
+	assert.Eventually(t, func() bool { return f.getStallRatio(t) > 0.5 }, 12*time.Second, 100*time.Millisecond, "the stall is shown while it lasts")
+	signalHomes(syscall.SIGCONT)
+	requests.Wait()
+	list := decodeJSON[api.DelayList](t, f.requireSuccess(t, "delays", "--json", "shared", "--kind", "stall"))
+	require.Len(t, list.Delays, len(targets))
+	for _, delay := range list.Delays {
+		require.Regexp(t, `^storage-\d+ did not answer`, delay.Cause)
+	}
+}
+
+// getStallRatio returns -1 without a status.
+func (f *fixture) getStallRatio(t *testing.T) float64 {
+	status, err := f.client.GetStatus(t.Context())
+	if err != nil {
+		return -1
+	}
+	return status.Playback.StallRatio
 }

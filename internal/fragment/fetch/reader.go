@@ -73,6 +73,7 @@ type Reader struct {
 	badCopies  badCopySet // missing or corrupt
 	lateCopies badCopySet // too late for a background read
 	operations sync.Pool
+	slowReads  [slowReadSlotCount]atomic.Pointer[slowRead]
 
 	nodesMutex sync.Mutex                        // serializes replacements of peers
 	peers      atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID

@@ -3,7 +3,10 @@ package adminapi
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +41,7 @@ func (s *Server) ListDelays(writer http.ResponseWriter, request *http.Request) e
 	for index, record := range records {
 		delay := &list.Delays[index]
 		*delay = record.Delay
+		delay.Error = replaceNodeIDs(delay.Error, nodes.GetStorageName)
 		delay.Time, delay.Servers = delay.Time.UTC(), make([]api.ServerDelay, len(record.Copies))
 		for position, awaited := range record.Copies {
 			delay.Servers[position] = api.ServerDelay{Node: nodes.GetStorageName(awaited.Node), Seconds: delays.RoundSeconds(awaited.Waited), Unresponsive: awaited.IsUnresponsive}
@@ -50,6 +54,16 @@ func (s *Server) ListDelays(writer http.ResponseWriter, request *http.Request) e
 		list.Delays[index].Cause = delays.DescribeCause(&list.Delays[index])
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+var nodeIDPattern = regexp.MustCompile(`\bnode \d+\b`)
+
+// replaceNodeIDs keeps the "node 13" of a read's error from being taken for the node that is named storage-13.
+func replaceNodeIDs(message string, getName func(video.NodeID) string) string {
+	return nodeIDPattern.ReplaceAllStringFunc(message, func(match string) string {
+		id, _ := strconv.ParseUint(strings.TrimPrefix(match, "node "), 10, 32) // An overflow gives an unknown ID.
+		return getName(video.NodeID(id))
+	})
 }
 
 func parseDelayFilter(request *http.Request) (*api.DelayFilter, error) {

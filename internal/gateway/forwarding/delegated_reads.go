@@ -113,6 +113,9 @@ func (f *Forwarder) executeOrder(request *pendingRequest, order *ReadOrder) (res
 		object, result.AssignmentResult, err = f.reader.ReadAssignment(ctx, assignment, receivedAt)
 		return object, err
 	}))
+	if outcome == segmentcache.Coalesced {
+		result.Work.Delay = f.reader.FindSharedDelay(assignment.Version, assignment.ObjectIndex, receivedAt)
+	}
 	if err != nil {
 		return result, err
 	}

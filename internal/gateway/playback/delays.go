@@ -84,13 +84,14 @@ func (s *streamRequest) recordDelay(loadStartedAt time.Time, readDelay *model.Re
 	}
 	// A viewer also waits for playlists and init segments. The sender of a forwarded request repeats a failed one.
 	isLate := elapsed > slowResponseTime && elapsed > buffer || elapsed > model.MinRecordedDelay && buffer > 0 && elapsed > buffer
+	hasFailed := err != nil && !s.isForwarded && s.request.Context().Err() == nil
 	var kind api.DelayKind
 	switch {
 	case s.resource.Kind == hls.KindOther:
 		return
-	case isLate || err != nil && !s.isForwarded && s.request.Context().Err() == nil:
+	case isLate || hasFailed && elapsed >= buffer:
 		kind = api.DelayStall
-	case elapsed > slowResponseTime:
+	case elapsed > slowResponseTime || hasFailed:
 		kind = api.DelaySlow
 	case s.timing.hasStarved && err == nil:
 		kind = api.DelayReported
@@ -103,6 +104,9 @@ func (s *streamRequest) recordDelay(loadStartedAt time.Time, readDelay *model.Re
 	}
 	record.Kind, record.BufferSeconds, record.LookupSeconds = kind, delays.RoundSeconds(buffer), delays.RoundSeconds(loadStartedAt.Sub(s.arrivedAt))
 	record.ReadingGateway = truncateText(forwarding.GetReadingSender(s.request))
+	if readDelay == nil {
+		readDelay = s.server.Reader.FindSharedDelay(s.object.Version, int(s.object.Index), loadStartedAt)
+	}
 	if readDelay != nil {
 		copies := slices.SortedStableFunc(slices.Values(readDelay.Copies), func(a, b model.AwaitedCopy) int { return cmp.Compare(b.Waited, a.Waited) })
 		record.ReadSeconds, record.Copies = delays.RoundSeconds(readDelay.Elapsed), slices.Clone(copies[:min(len(copies), maxRecordedCopies)])

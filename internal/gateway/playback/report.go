@@ -37,6 +37,7 @@ func (s *Server) FillReport(report *control.GatewayReport) {
 		report.Demand.Streams.Exits = exitCount
 	}
 	counters.IsSaturated = s.admission.IsSaturated()
+	s.lateness.countOpenRequests()
 	s.report.mutex.Lock()
 	defer s.report.mutex.Unlock()
 	counters.Starts, counters.Refusals = int(takeIncrease(s.metrics.starts)), int(takeIncrease(s.metrics.refusals))
@@ -80,9 +81,6 @@ func (b *reportBuilder) takeIncrease(counter prometheus.Counter) float64 {
 
 func (s *Server) recordSegment(timing deadline.Timing, arrivedAt time.Time, duration time.Duration, size int) {
 	now := time.Now()
-	if !timing.IsUrgent {
-		s.metrics.lateSeconds.Add(max(0, now.Sub(timing.PlayedAt).Seconds()))
-	}
 	s.metrics.segments.Inc()
 	s.metrics.segmentBytes.Add(float64(size))
 	s.metrics.segmentSeconds.Observe(now.Sub(arrivedAt).Seconds())

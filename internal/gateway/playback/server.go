@@ -58,6 +58,7 @@ type Server struct {
 	shedder   *shedding.Shedder
 	metrics   *metrics
 	report    reportBuilder
+	lateness  latenessMeter
 	switches  selection.SwitchModel
 
 	lacksDescriptors atomic.Bool
@@ -83,6 +84,7 @@ func NewServer(config Config) *Server {
 	s.shedder = shedding.NewShedder(time.Now, rand.Float64)
 	s.mpdMemory = references.NewMemory(config.MPDMemoryBytes)
 	s.metrics = newMetrics(s)
+	s.lateness.seconds, s.lateness.dueAt = s.metrics.lateSeconds, map[*loadTiming]time.Time{}
 	s.unavailableRefusals = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "unavailable_refusals_total", Help: "Requests for a video that is withdrawn or outside its period."})
 	return s
 }

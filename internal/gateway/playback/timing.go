@@ -55,6 +55,9 @@ func (s *streamRequest) beginLoad() error {
 	} else if s.resource.Kind != hls.KindSegment {
 		return nil
 	}
+	if !s.timing.IsUrgent {
+		server.lateness.beginRequest(&s.timing)
+	}
 	s.timing.hasStarved = report.HasStarved
 	s.selectSignal(report.HasDeadline)
 	placement := s.version.GetPlacement()
@@ -83,6 +86,7 @@ func (s *streamRequest) endLoad() {
 	if s.timing.IsExcess {
 		s.timing.releaseExcessSlot()
 	}
+	s.server.lateness.endRequest(&s.timing)
 	s.server.demand.EndRequest(s.timing.tracked)
 }
 

@@ -1,6 +1,8 @@
 package restapi
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
@@ -50,11 +52,34 @@ func (s *Server) publishVideo(writer http.ResponseWriter, request *http.Request,
 }
 
 func (s *Server) editAvailability(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition, edit func(*video.Availability)) error {
-	result, err := s.Videos.EditAvailability(request.Context(), id, precondition, edit)
+	expected, err := parseExpectedAvailability(request.Header)
+	if err != nil {
+		return err
+	}
+	result, err := s.Videos.EditAvailability(request.Context(), id, precondition, func(availability *video.Availability) error {
+		if expected != nil && !availability.Equal(*expected) {
+			return fmt.Errorf("%w: the availability of video %q differs from %s", video.ErrPreconditionFailed, id, api.IfAvailabilityHeader)
+		}
+		edit(availability)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, result)
+}
+
+// parseExpectedAvailability returns nil without the header. Of the states, only a withdrawal counts, because the others follow from the time.
+func parseExpectedAvailability(header http.Header) (*video.Availability, error) {
+	values := header.Values(api.IfAvailabilityHeader)
+	if len(values) == 0 {
+		return nil, nil
+	}
+	var expected api.Availability
+	if err := json.Unmarshal([]byte(values[0]), &expected); err != nil || expected.State == "" || len(values) > 1 {
+		return nil, api.NewProblem(http.StatusBadRequest, "%s is %.200q, expected the JSON of one availability", api.IfAvailabilityHeader, values)
+	}
+	return &video.Availability{Period: video.Period(expected.Period), IsWithdrawn: expected.State == api.StateWithdrawn}, nil
 }
 
 // checkPreviewAccess keeps a token that only issues links from bypassing a period.

@@ -57,7 +57,15 @@ func (s *Server) undeleteVideo(writer http.ResponseWriter, request *http.Request
 
 // eraseVideo is idempotent, like deleteVideo.
 func (s *Server) eraseVideo(writer http.ResponseWriter, request *http.Request, id string) error {
-	purge, err := s.Catalog.EraseTrash(request.Context(), id)
+	var expectedEntries []video.Version
+	for _, text := range request.URL.Query()["if_entry"] {
+		version, err := video.ParseVersion(text)
+		if err != nil {
+			return api.NewProblem(http.StatusBadRequest, "if_entry: %s", err)
+		}
+		expectedEntries = append(expectedEntries, version)
+	}
+	purge, err := s.Catalog.EraseTrash(request.Context(), id, expectedEntries...)
 	if err != nil {
 		return err
 	}

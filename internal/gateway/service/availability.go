@@ -8,9 +8,11 @@ import (
 )
 
 // EditAvailability applies edit, which may be called several times, to the availability of all versions of a video.
-func (s *Service) EditAvailability(ctx context.Context, id string, precondition video.Precondition, edit func(*video.Availability)) (result *api.Availability, err error) {
+func (s *Service) EditAvailability(ctx context.Context, id string, precondition video.Precondition, edit func(*video.Availability) error) (result *api.Availability, err error) {
 	err = s.Catalog.EditStoredAvailability(ctx, id, precondition, func(availability *video.Availability) error {
-		edit(availability)
+		if err := edit(availability); err != nil {
+			return err
+		}
 		result = s.DescribeAvailability(*availability)
 		SetStoredBody(ctx, result)
 		return nil

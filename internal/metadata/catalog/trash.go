@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -97,14 +99,29 @@ func (c *Catalog) UndeleteVideo(ctx context.Context, id string, publicVersion *v
 	return restored, err
 }
 
-// EraseTrash destroys all versions of id that are in the trash.
-func (c *Catalog) EraseTrash(ctx context.Context, id string) (*Purge, error) {
+// EraseTrash destroys all versions of id that are in the trash. Unless expectedEntries is empty, it must have exactly the public
+// versions that ListTrash would return.
+func (c *Catalog) EraseTrash(ctx context.Context, id string, expectedEntries ...video.Version) (*Purge, error) {
 	purge := &Purge{IsErasure: true}
 	return purge, c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
 		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) {
-			return state.selectRetained(purge.isSelected), nil
+			return state.selectRetained(purge.isSelected), checkTrashEntries(id, state.ListTrashEntries(c.Now()), expectedEntries)
 		})
 	})
+}
+
+func checkTrashEntries(id string, entries []*video.Record, expected []video.Version) error {
+	isListed, isExpected := map[video.Version]bool{}, map[video.Version]bool{}
+	for _, entry := range entries {
+		isListed[entry.GetPublicVersion()] = true
+	}
+	for _, version := range expected {
+		isExpected[version] = true
+	}
+	if len(expected) > 0 && !maps.Equal(isListed, isExpected) {
+		return fmt.Errorf("%w: the %d entries of video %q in the trash are not those of if_entry", video.ErrPreconditionFailed, len(isListed), id)
+	}
+	return nil
 }
 
 // listExpiredWith returns the replaced versions that were deleted together with entry, unless that has been undeleted.

@@ -4,7 +4,7 @@ import { create, setChildren, updateChildren } from "./dom.js";
 import { describeError } from "./errors.js";
 import { createFleetPage } from "./fleet.js";
 import { startFocusTracking } from "./focus.js";
-import { createHealthLine } from "./health.js";
+import { createHealthLine, createStandbyLine } from "./health.js";
 import { createLibraryPage } from "./library.js";
 import { createOverviewPage, startRecording } from "./overview.js";
 import { staleBanner } from "./polling.js";
@@ -23,9 +23,15 @@ function startSession() {
   const controller = new AbortController();
   startRecording(controller.signal);
   setChildren(document.body,
-    create("header", {}, createBrand(), navigation, create("button", { className: "quiet", onclick: () => setToken("") }, "Sign out")),
-    create("div", "banners", createHealthLine(controller.signal), staleBanner), main);
+    create("header", {}, createBrand(), navigation, create("button", { className: "quiet", onclick: signOut }, "Sign out")),
+    create("div", "banners", createHealthLine(controller.signal), createStandbyLine(controller.signal), staleBanner), main);
   return controller;
+}
+
+/** Unlike an expired token, this also cancels the uploads. */
+function signOut() {
+  dispatchEvent(new Event("signout"));
+  setToken("");
 }
 
 function createBrand() {
@@ -42,7 +48,7 @@ function createLogin() {
     const token = input.value.trim();
     sendRequest("/v1/health", {}, token).then(() => setToken(token), (error) => {
       // Any other response has passed the token check, and the console must open during an outage.
-      if (hasStatus(error, 503)) setToken(token);
+      if (hasStatus(error, 403) || hasStatus(error, 503)) setToken(token);
       message.textContent = describeError(error);
     });
   };

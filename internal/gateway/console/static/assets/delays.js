@@ -1,6 +1,6 @@
 // The page of the late segments and refused starts of all gateways.
 import { getJson } from "./api.js";
-import { create, createNodeLink, createRow, createVideoLink, createWrappingTable, updateChildren } from "./dom.js";
+import { create, createNodeLink, createRow, createVideoLink, createWrappingTable, joinChildren, updateChildren } from "./dom.js";
 import { formatLatency, formatNumber, formatTime } from "./format.js";
 import { startPolling } from "./polling.js";
 
@@ -17,8 +17,8 @@ function createDelayRow(delay) {
   return createRow(formatTime(delay.time), create("span", delay.kind === "stall" ? "badge down" : "badge", labelByKind[delay.kind]),
     create("span", {}, createVideoLink(delay.video_id), create("span", "muted", ` ${delay.resource ?? ""}`)),
     viewer ? create("a", { href: `#/delays/${new URLSearchParams({ [name]: viewer })}` }, viewer) : "–",
-    create("span", {}, formatLatency(delay.seconds), create("span", "muted", ` on ${delay.gateway}, with ${delay.buffer_seconds.toFixed(1)} s buffered`)),
-    create("span", {}, `${delay.cause} `, delay.servers && createNodeLink(delay.servers[0].node)));
+    create("span", "names", formatLatency(delay.seconds), create("span", "muted", ` on ${delay.gateway}, with ${delay.buffer_seconds.toFixed(1)} s buffered`)),
+    create("span", "names", `${delay.cause} `, ...joinChildren((delay.servers ?? []).map(({ node }) => createNodeLink(node)), ", ")));
 }
 
 /** @param {DelayList} list */

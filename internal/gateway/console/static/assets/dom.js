@@ -3,6 +3,8 @@ import { describeError } from "./errors.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
+const doubleClickMs = 500;
+
 // These attributes come from what the user is doing, so an update keeps them.
 const interactionAttributes = ["aria-disabled", "tabindex"];
 
@@ -98,12 +100,24 @@ export function createBadge(state) {
   return create("span", `badge ${state}`, state);
 }
 
+/** The last accepted click of each button. @type {WeakMap<EventTarget, {time: number, rowText: string | null | undefined}>} */
+const lastClicks = new WeakMap();
+
+/** Refuses the rest of a double click, or a repeated key, if updateChildren has given the button the next row meanwhile. @param {MouseEvent} event */
+function acceptClick({ currentTarget, detail }) {
+  if (!(currentTarget instanceof Element)) return true;
+  const click = { time: performance.now(), rowText: currentTarget.closest("tr")?.textContent }, last = lastClicks.get(currentTarget);
+  if (last && last.rowText !== click.rowText && (detail > 1 || click.time - last.time < doubleClickMs)) return false;
+  lastClicks.set(currentTarget, click);
+  return true;
+}
+
 /** Returns a button that ignores clicks while action runs and reports its error. A disabled button would lose the focus.
  * @param {string} label @param {() => Promise<unknown>} action @param {string} className */
 export function createButton(label, action, className = "") {
-  const onclick = async (/** @type {Event} */ event) => {
+  const onclick = async (/** @type {MouseEvent} */ event) => {
     const button = /** @type {HTMLButtonElement} */ (event.currentTarget);
-    if (button.ariaDisabled) return;
+    if (button.ariaDisabled || !acceptClick(event)) return;
     button.ariaDisabled = "true";
     await action().catch(showError);
     button.ariaDisabled = null;

@@ -1,14 +1,12 @@
-// Messages for users. The API's details name fields, addresses and versions, so only those about a file are shown.
+// Messages for users. The API's details name fields, addresses and versions, so they are shown only where no other text could be true.
 import { ApiError, redirectStatus } from "./api.js";
 
 /** @type {Record<number, string>} */
 const messageByStatus = {
   [redirectStatus]: "A proxy has redirected the request, perhaps to a login page. Reload the page.",
-  400: "The gateway refused these values.",
   401: "The token is wrong.",
   403: "This token does not allow that.",
   404: "It does not exist, or it has been deleted.",
-  409: "Another change is in progress. Try again.",
   412: "Someone else has changed this video. Reload the page and try again.",
   413: "The file is too large for this cluster.",
   415: "This is not a supported video. Use MP4, MOV, Matroska, WebM, MPEG-TS or a tar of a package.",
@@ -38,5 +36,6 @@ export function describeError(error) {
   if (error.isOutcomeUnknown) return "An interrupted attempt may have succeeded. Check the video before you try again.";
   if (error.isDigestMismatch) return "The file was damaged in transit, so it was not stored. Try again.";
   if (error.status === 422 || (error.status === 415 && error.message.includes("ffmpeg"))) return `This file cannot be played: ${error.message}`;
+  if (error.status === 400 || error.status === 409) return `The gateway refused that: ${error.message}`;
   return messageByStatus[error.status] ?? messageByCause.find(([pattern]) => pattern.test(error.message))?.[1] ?? "The service is unavailable. Try again later.";
 }

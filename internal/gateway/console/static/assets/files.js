@@ -1,5 +1,5 @@
 // The video page's card of a package's unreferenced files.
-import { formatIfMatch, formatVideoPath, getJson, hasStatus, sendJson } from "./api.js";
+import { ApiError, formatIfMatch, formatVideoPath, getJson, hasStatus, sendJson } from "./api.js";
 import { create, createButton, createCard, createRow, createWrappingTable, showNotice } from "./dom.js";
 import { formatBytes, formatCount, formatNumber } from "./format.js";
 import { createPathMatcher, escapePattern, parsePatternLine } from "./patterns.js";
@@ -27,6 +27,15 @@ async function saveChanges(id, { version, revision, patterns, unreferenced }, ne
   }
 }
 
+/** Rejects with 412 after a change by someone else that saveChanges has neither noticed nor replaced.
+ * @param {string} id @param {Api.PublicFiles} shown @param {string[]} patterns @param {boolean} isUnchanged */
+async function checkSavedList(id, shown, patterns, isUnchanged) {
+  /** @type {Api.PublicFiles} */
+  const listed = await getJson(`${formatVideoPath(id)}/public-files`), isSelected = createPathMatcher(patterns);
+  const hasChanged = listed.version !== shown.version || (isUnchanged && listed.revision !== shown.revision);
+  if (hasChanged || listed.unreferenced.some((file) => file.public && !isSelected(file.path))) throw new ApiError(412, "");
+}
+
 /** Returns null if the video has no unreferenced file.
  * @param {Api.Video} video @param {() => void} onChange @param {AbortSignal} signal */
 export async function loadFilesCard(video, onChange, signal) {
@@ -34,14 +43,18 @@ export async function loadFilesCard(video, onChange, signal) {
   const listed = await getJson(`${formatVideoPath(video.id)}/public-files`, signal);
   const { patterns, unreferenced, hidden_patterns: hiddenPatterns = [] } = listed;
   if (unreferenced.length === 0) return null;
-  const rows = unreferenced.slice(0, maxRowCount).map((file) => createRow(file.path, formatBytes(file.size), file.public ? "Public" : "Hidden"));
+  const isHidden = createPathMatcher(hiddenPatterns);
+  const describeAccess = (/** @type {{path: string, public?: boolean}} */ file) => (file.public ? "Public" : isHidden(file.path) ? "Hidden" : "Not public in this version");
+  const rows = unreferenced.slice(0, maxRowCount).map((file) => createRow(file.path, formatBytes(file.size), describeAccess(file)));
   const input = create("textarea", { value: patterns.join("\n"), rows: 3, spellcheck: false, placeholder: "poster.jpg\nthumbnails/*.jpg" });
   const save = createButton("Save", async () => {
     const paths = unreferenced.map((file) => file.path), stored = new Set(patterns);
     const next = input.value.split("\n").filter((line) => line.trim()).map((line) => (stored.has(line) ? line : parsePatternLine(line, paths)));
     try {
       await saveChanges(video.id, listed, next);
-      showNotice("Saved the public files.");
+      const isUnchanged = next.length === stored.size && next.every((line) => stored.has(line));
+      await checkSavedList(video.id, listed, next, isUnchanged);
+      showNotice(isUnchanged ? "The list is unchanged. To end the access to a retained version's file, run “vodstore files hide”." : "Saved the public files.");
     } catch (error) {
       if (!hasStatus(error, 412)) throw error;
       showNotice("Someone else has changed this video or its public files. The page shows them now: check them, and save again.", "bad");

@@ -1,5 +1,5 @@
 // The health line that every page shows.
-import { getJson } from "./api.js";
+import { getJson, getJsonUnless } from "./api.js";
 import { create, createNodeLink, createVideoLink, joinChildren, updateChildren } from "./dom.js";
 import { startPolling } from "./polling.js";
 
@@ -21,9 +21,23 @@ function createCondition({ message, nodes = [], videos = [], videos_at_risk: isL
 export function createHealthLine(signal) {
   const text = create("p", {}, "Checking the cluster…"), line = create("div", { className: "banner health muted", role: "status" }, text);
   startPolling(line, async () => {
-    const { level, conditions = [] } = (health = /** @type {Api.Health} */ (await getJson("/v1/health", signal)));
+    /** @type {Api.Health | undefined} */
+    const latest = await getJsonUnless("/v1/health", 403, signal);
+    if (!latest) return updateChildren(text, "This token cannot see the cluster's health.");
+    const { level, conditions = [] } = (health = latest);
     line.className = `banner health ${toneByLevel[level]}`;
     updateChildren(text, create("strong", {}, `${labelByLevel[level]}: `), conditions.length === 0 && "all nodes and disks in service work", ...joinChildren(conditions.map(createCondition), "; "));
   }, 1500, signal);
+  return line;
+}
+
+/** Returns a line that is hidden unless the cluster is a standby. @param {AbortSignal} signal */
+export function createStandbyLine(signal) {
+  const line = create("div", { className: "banner warning", role: "status", hidden: true }, create("p", {}, "This site is a standby. Make changes on the primary."));
+  startPolling(line, async () => {
+    /** @type {{role: string} | undefined} */
+    const site = health.catalog_unavailable ? undefined : await getJson("/v1/site", signal).catch(() => undefined); // The health line reports failures.
+    if (site) line.hidden = site.role !== "standby";
+  }, 5000, signal);
   return line;
 }

@@ -1,7 +1,7 @@
 // The fleet's heat map: one cell for each storage node, grouped by zone.
 import { create, setChildren, updateChildren } from "./dom.js";
 import { compareNames, formatLatency, formatNumber, formatOptional, formatPercent } from "./format.js";
-import { describeDiskFaults, getShownState, hasStatistics } from "./node_states.js";
+import { describeDiskFaults, getShownState, hasDiskFault, hasStatistics } from "./node_states.js";
 
 /** @typedef {{getValue: (node: Api.Node) => number, format: (value: number) => string, max?: number}} Metric */
 
@@ -31,7 +31,7 @@ export function measureNode(node, metric) {
 
 /** Returns the class names of a node's cell, which are keys of labelByMark except for "up". @param {Api.Node} node */
 function listMarks(node) {
-  return [getShownState(node), ...(describeDiskFaults(node) ? ["disk-fault"] : []), ...(node.maintenance_until ? ["maintenance"] : [])];
+  return [getShownState(node), ...(hasDiskFault(node) ? ["disk-fault"] : []), ...(node.maintenance_until ? ["maintenance"] : [])];
 }
 
 export class HeatMap {

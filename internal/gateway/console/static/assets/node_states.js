@@ -16,6 +16,11 @@ export function isUnavailable({ state }) {
   return state === "failed" || state === "hung";
 }
 
+/** A disk that an operator drains has no fault. @param {Api.Node} node */
+export function hasDiskFault({ down, disks = [] }) {
+  return !down && disks.some(({ writable, state }) => !writable && state !== "draining" && state !== "drained");
+}
+
 /** Returns a text such as "1 failed disk, 2 full disks", or "". @param {Api.Node} node */
 export function describeDiskFaults({ down, disks = [] }) {
   const byState = Map.groupBy(down ? [] : disks.filter((disk) => !disk.writable), (disk) => disk.state ?? "unwritable");

@@ -78,7 +78,7 @@ function createDurabilityStatistic(durability) {
   const label = "Degraded videos";
   if (!durability) return createUnknownStatistic(label);
   const { degraded_videos: degradedCount, unreadable_videos: unreadableCount } = durability, noRedundancyCount = durability.by_missing_fragments?.[4] ?? 0;
-  if (durability.stale) return createUnknownStatistic(label, `${formatNumber(degradedCount)} at the last count`);
+  if (durability.stale || health.catalog_unavailable) return createUnknownStatistic(label, `${formatNumber(degradedCount)} at the last count`);
   const note = unreadableCount === 0 && noRedundancyCount > 0 ? `${formatNumber(noRedundancyCount)} without redundancy` : `${formatNumber(unreadableCount)} unreadable`;
   if (degradedCount === 0) return createStatistic(label, "0", note, "good");
   return createStatistic(label, formatNumber(degradedCount), create("a", { href: "#/risk" }, note), unreadableCount + noRedundancyCount > 0 ? "bad" : "warning");

@@ -67,7 +67,14 @@ class Player {
     if (!(error instanceof ApiError)) return this.showMessage(describeError(error));
     await retryRequest((signal) => fetch(this.playbackPath, { method: "HEAD", signal }).then(checkResponse), this.signal).then(
       () => setChildren(this.message, "This stream has expired, or its version has been removed.", create("button", { className: "primary", onclick: () => this.run() }, "Play again")),
-      (cause) => this.showMessage(messageByStatus[cause.status] ?? describeError(cause)));
+      async (cause) => this.showMessage((cause.status === 403 && await this.describeUnavailability()) || (messageByStatus[cause.status] ?? describeError(cause))));
+  }
+
+  /** Returns "" unless the link is valid, and the video is outside its period or withdrawn. Only a body tells that. */
+  async describeUnavailability() {
+    const refusal = await fetch(this.playbackPath, { signal: this.signal }).then((response) => response.text(), () => "");
+    const [state] = /is (not available yet|no longer available)/.exec(refusal) ?? [];
+    return state ? `This video ${state}.` : "";
   }
 
   /** Rejects on a fatal error. @param {AbortSignal} signal */

@@ -1,5 +1,6 @@
 // Periodic updates, and the banner that appears when figures on the page are overdue.
-import { create } from "./dom.js";
+import { hasStatus } from "./api.js";
+import { create, setChildren } from "./dom.js";
 import { describeError } from "./errors.js";
 import { formatAge } from "./format.js";
 
@@ -36,10 +37,12 @@ setInterval(markStaleFigures, 250);
  * @param {HTMLElement} figures what update refreshes @param {() => Promise<void>} update @param {number} intervalMs @param {AbortSignal} signal */
 export function startPolling(figures, update, intervalMs, signal) {
   const poll = { figures, updatedAt: Date.now(), intervalMs, cause: "" };
+  // A refusal is an answer, which no repetition changes.
+  const showRefusal = (/** @type {unknown} */ error) => (hasStatus(error, 400) || hasStatus(error, 403) ? setChildren(figures, create("p", "muted", describeError(error))) : Promise.reject(error));
   const runUpdate = async () => {
     if (signal.aborted) return;
     polls.add(poll);
-    if (!document.hidden) await update().then(() => Object.assign(poll, { updatedAt: Date.now(), cause: "" }), (error) => (poll.cause = describeError(error)));
+    if (!document.hidden) await update().catch(showRefusal).then(() => Object.assign(poll, { updatedAt: Date.now(), cause: "" }), (error) => (poll.cause = describeError(error)));
     setTimeout(runUpdate, intervalMs);
   };
   signal.addEventListener("abort", () => polls.delete(poll));

@@ -40,6 +40,7 @@ function createPremiereCells(premiere, reload) {
 export function createPremiereList(signal) {
   const content = create("div", "stack"), card = createCard("Announced premieres", content);
   async function reload() {
+    card.hidden &&= !health.catalog_unavailable;
     if (health.catalog_unavailable) return updateChildren(content, create("span", "muted", unknownText));
     /** @type {{premieres: Api.Premiere[]}} */
     const { premieres } = await getJson(`/v1/premieres?limit=${maxListedCount}`, signal);

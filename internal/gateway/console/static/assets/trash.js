@@ -1,5 +1,5 @@
 // The page of the deletes that can be undone, and of the latest writes.
-import { formatVideoPath, getJson, hasStatus, sendRequest } from "./api.js";
+import { formatVideoPath, getJson, getJsonUnless, hasStatus, sendRequest } from "./api.js";
 import { askConfirmation, create, createButton, createCard, createFailure, createRow, createVideoLink, createWrappingTable, showNotice, updateChildren } from "./dom.js";
 import { describeError } from "./errors.js";
 import { formatBytes, formatCount, formatTime } from "./format.js";
@@ -23,23 +23,39 @@ function formatQuery(values) {
 
 /** @param {DeletedVideo} video */
 function undeleteVideo({ id, version }) {
-  return sendRequest(`${formatVideoPath(id)}/undelete?version=${version}`, { method: "POST" }).catch((error) => {
-    throw hasStatus(error, 409) ? new Error(`Another video has the ID ${id}. Delete that first.`) : error;
+  return sendRequest(`${formatVideoPath(id)}/undelete?version=${version}`, { method: "POST" }).catch(async (error) => {
+    /** @type {Api.Video | undefined} */
+    const current = hasStatus(error, 409) ? await getJsonUnless(formatVideoPath(id), 404) : undefined;
+    if (current?.version === version) throw new Error(`${id} has already been restored.`);
+    throw current && error.message.includes("the ID is in use") ? new Error(`Another video has the ID ${id}. Delete that first.`) : error;
   });
+}
+
+/** An erasure destroys all deleted videos of an ID, so it requires that these are exactly entries. @param {DeletedVideo[]} entries */
+async function eraseEntries(entries) {
+  const [{ id }] = entries, subject = entries.length > 1 ? `all ${entries.length} deleted videos with the ID ${id}` : `the deleted video ${id}`;
+  if (!(await askConfirmation(`Erase ${subject}, with all versions? That cannot be undone.`, "Erase"))) return;
+  const query = new URLSearchParams(entries.map(({ version }) => ["if_entry", version]));
+  await sendRequest(`/v1/trash/${id}?${query}`, { method: "DELETE" }).catch((error) => {
+    throw hasStatus(error, 412) ? new Error(`Nothing was erased: the trash has changed, or the filter omits an entry of ${id}. Check the list, and try again.`) : error;
+  });
+  showNotice(`Erased ${id}.`);
 }
 
 /** Of several deletes of one ID it undoes the first, which restores the state before them. @param {DeletedVideo[]} videos */
 async function undeleteVideos(videos) {
   const firstDeletes = new Map(videos.toSorted((a, b) => Date.parse(b.deleted_at) - Date.parse(a.deleted_at)).map((video) => [video.id, video]));
-  if (!(await askConfirmation(`Restore ${formatCount(firstDeletes.size, "video")}? Viewers can play them again.`, "Restore", { className: "primary" }))) return;
+  const choice = firstDeletes.size < videos.length ? " Of several deletes of one ID, the earliest is undone." : "";
+  const question = `Restore ${formatCount(firstDeletes.size, "video")}? Viewers can play them again, unless they are withdrawn or outside their period.${choice}`;
+  if (!(await askConfirmation(question, "Restore", { className: "primary" }))) return;
   /** @type {string[]} */
   const failures = [];
   for (const video of firstDeletes.values()) await undeleteVideo(video).catch((error) => failures.push(describeError(error)));
   showNotice(`Restored ${firstDeletes.size - failures.length} of ${formatCount(firstDeletes.size, "video")}. ${failures[0] ?? ""}`, failures.length > 0 ? "bad" : "good");
 }
 
-/** @param {DeletedVideo} video @param {() => Promise<unknown>} reload */
-function createTrashRow(video, reload) {
+/** @param {DeletedVideo} video @param {DeletedVideo[]} listed @param {() => Promise<unknown>} reload */
+function createTrashRow(video, listed, reload) {
   return createRow(create("span", { title: video.version }, video.id), formatBytes(video.size), formatTime(video.deleted_at),
     create("span", { title: video.address ?? "" }, video.deleted_by ?? "–"), formatTime(video.expires_at),
     create("div", "actions",
@@ -47,19 +63,15 @@ function createTrashRow(video, reload) {
         await undeleteVideo(video).finally(reload);
         showNotice(`Restored ${video.id}.`);
       }, "quiet"),
-      createButton("Erase", async () => {
-        if (!(await askConfirmation(`Erase all deleted versions of ${video.id}? That cannot be undone.`, "Erase"))) return;
-        await sendRequest(`/v1/trash/${video.id}`, { method: "DELETE" }).finally(reload);
-        showNotice(`Erased ${video.id}.`);
-      }, "quiet")));
+      createButton("Erase", () => eraseEntries(listed.filter(({ id }) => id === video.id)).finally(reload), "quiet")));
 }
 
 /** @param {Record<string, string>} filter @param {() => Promise<unknown>} reload @param {AbortSignal} signal */
 async function loadTrash({ id, token, since }, reload, signal) {
   /** @type {{videos: DeletedVideo[], cursor?: string, retention_seconds: number}} */
   const { videos, cursor, retention_seconds: retention } = await getJson(`/v1/trash?${formatQuery({ id, deleted_by: token, since, limit: String(pageSize) })}`, signal);
-  if (videos.length === 0) return [create("p", "empty", retention > 0 ? "No deleted video matches." : "The trash is off: --trash-retention is 0.")];
-  return [createWrappingTable(["ID", "Size", "Deleted", "Token", "Kept until", ""], videos.map((video) => createTrashRow(video, reload))),
+  if (videos.length === 0) return [create("p", "empty", retention > 0 ? `No deleted video matches.${id ? " The filter needs the whole ID." : ""}` : "The trash is off: --trash-retention is 0.")];
+  return [createWrappingTable(["ID", "Size", "Deleted", "Token", "Kept until", ""], videos.map((video) => createTrashRow(video, videos, reload))),
     create("div", "title", create("span", "muted", cursor ? "There may be more; “vodstore undelete” restores them all." : formatCount(videos.length, "delete")),
       createButton("Restore listed", () => undeleteVideos(videos).finally(reload), "quiet"))];
 }
@@ -68,13 +80,15 @@ async function loadTrash({ id, token, since }, reload, signal) {
 async function loadChanges(filter, signal) {
   const since = filter.since || (filter.id ? "" : new Date(Date.now() - 24 * 3600e3).toISOString());
   /** @type {Change[]} */
-  let changes = [];
+  let changes = [], matchCount = 0;
   for (let page = { cursor: "", has_more: true, changes }; page.has_more; changes = [...changes, ...page.changes].slice(-maxChangeCount)) {
     page = await getJson(`/v1/changes?${formatQuery({ ...filter, since, after: page.cursor, limit: "10000" })}`, signal);
+    matchCount += page.changes.length;
   }
   if (changes.length === 0) return [create("p", "empty", since ? `No write since ${formatTime(since)} matches.` : "No write matches.")];
   return [createWrappingTable(["Time", "Operation", "ID", "Token", "Address"], changes.toReversed().map((change) =>
-    createRow(formatTime(change.time), change.operation.replace("_", " "), createVideoLink(change.id), change.token ?? "–", change.address ?? "–")))];
+    createRow(formatTime(change.time), change.operation.replace("_", " "), createVideoLink(change.id), change.token ?? "–", change.address ?? "–"))),
+  create("span", { className: "muted", hidden: matchCount === changes.length }, `The newest ${changes.length} of ${formatCount(matchCount, "write")}; “vodstore changes” prints all.`)];
 }
 
 /** @param {AbortSignal} signal */

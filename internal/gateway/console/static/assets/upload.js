@@ -135,6 +135,7 @@ export function enqueueUploads(files) {
   for (const file of files) {
     const entry = new UploadEntry(file);
     uploadList.append(entry.element);
+    addEventListener("signout", () => entry.button.click(), { signal: entry.controller.signal });
     pendingCount++;
     Promise.race([entry.run(), waitForEvent(entry.controller.signal, "abort")]).finally(() => pendingCount--);
   }

@@ -10,7 +10,7 @@ async function purgeVersions(path, versions) {
   for (const [index, version] of versions.entries()) {
     await sendRequest(`${path}/${version.version}`, { method: "DELETE" }).catch((error) => {
       if (hasStatus(error, 404)) return;
-      const cause = hasStatus(error, 409) ? ", which has become current." : `. ${describeError(error)}`;
+      const cause = hasStatus(error, 409) && error.message.includes("is the current version") ? ", which has become current." : `. ${describeError(error)}`;
       throw new Error(`Purged ${index} of ${formatCount(versions.length, "version")}. The purge stopped at ${describeVersion(version)}${cause}`);
     });
   }

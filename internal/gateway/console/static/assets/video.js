@@ -1,7 +1,7 @@
 // The video page: player, record, read schedule, availability and premiere form.
-import { formatVideoPath, getJsonUnless, sendRequest } from "./api.js";
-import { createAvailabilityCard, createVideoPlayer } from "./availability.js";
-import { create, createButton, createCard, createDefinitions, createFailure, setChildren, showError, showNotice, updateChildren } from "./dom.js";
+import { formatVideoPath, getJsonUnless, hasStatus, sendRequest } from "./api.js";
+import { createAvailabilityViews } from "./availability.js";
+import { create, createButton, createCard, createDefinitions, createFailure, setChildren, showNotice, updateChildren } from "./dom.js";
 import { loadFilesCard } from "./files.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { health } from "./health.js";
@@ -37,16 +37,23 @@ function createContent(video, reload, signal) {
     video.playback_path && create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
     createButton("Verify", () => verifyVideo(id)),
     createButton("Delete", async () => (await confirmAndDelete(video)) && location.assign("#/videos"), "danger"));
-  const details = create("div", "stack", createVideoPlayer(video, signal), createRecordCard(video));
+  const { player, card: availabilityCard, showAvailability } = createAvailabilityViews(video, reload, signal);
+  const details = create("div", "stack", player, createRecordCard(video));
   for (const loadCard of [loadVersionsCard, loadFilesCard]) {
     const placeholder = details.appendChild(new Comment());
-    loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
+    // A notice would replace that of the action which has caused the reload.
+    const createFailureCard = (/** @type {unknown} */ error) => (hasStatus(error, 403) ? null : create("div", "card", createFailure(error, reload)));
+    loadCard(video, reload, signal).catch(createFailureCard).then((card) => card && placeholder.replaceWith(card));
   }
   // The page does not follow by itself, so that its buttons never act on a version that the user has not seen.
   const outdated = create("div", { className: "notice warning", role: "status", hidden: true }, "This version is no longer current. ", create("button", { onclick: reload }, "Show the current version"));
-  const onPoll = (/** @type {Api.Video | undefined} */ current) => (current ? (outdated.hidden = current.version === video.version) : reload());
+  const onPoll = (/** @type {Api.Video | undefined} */ current) => {
+    if (!current) return reload();
+    outdated.hidden = current.version === video.version;
+    showAvailability(current.availability);
+  };
   return [create("div", "title", create("h1", {}, id), actions), outdated,
-    create("div", "columns", details, create("div", "stack", createScheduleCard(id, onPoll, signal), createAvailabilityCard(video, reload), createPremiereCard(id, signal)))];
+    create("div", "columns", details, create("div", "stack", createScheduleCard(id, onPoll, signal), availabilityCard, createPremiereCard(id, signal)))];
 }
 
 /** @param {string} id */
