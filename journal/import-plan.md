@@ -86,6 +86,6 @@ Now every title has an origin and an entry in the index of the receipts, both fo
 - The origin of a single file is filed under the file's own URL, so no listing grows with a flat library.
 - `entries` also names the S3 server, because two servers can have the same URL. A new field would be refused by a gateway of v0.8.0 during an upgrade.
 - A video that other flags imported may be copied while it is available without an end. After a delete, a withdrawal or a period, its files are omitted.
-- The next import with the same flags adds the origin and the index for a receipt of v0.8.0. Until then, only the guesses by name cover that video.
+- The first import indexes the receipts of v0.8.0. The next one with the same flags adds their origins; until then, an import without the work directory has only the guesses by name.
 
 The cost is one catalog key, one request and one index write for each title, and up to three listings for each new file. Origins never expire.

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,33 +29,38 @@ func (w *walker) setOverwriteCheck(title *Title) {
 	}
 }
 
+// FormatImportKey returns the argument of wasImported for a playlist or a media file, and "" for another file.
+// The numbered segments of a series share one, unless they could be videos of their own.
+func FormatImportKey(name string) string {
+	switch {
+	case IsPlaylist(name) || HasVideoExtension(name):
+		return name
+	case hasExtension(name, segmentExtensions...):
+		return cmp.Or(FormatSeriesName(name), name)
+	}
+	return ""
+}
+
 // checkOneEncoding fails if some of the served media files were overwritten after importedAt, and others were not.
 // An added rendition overwrites none. No age tells a corrected segment from an encoder that has stopped.
-func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(name string) bool) error {
+func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(key string) bool) error {
 	hasReferences := slices.ContainsFunc(members, func(member Member) bool { return member.IsReferenced })
 	var earlier, later []string
-	isEarlierSeries, hasOverwrittenPlaylist := map[string]bool{}, map[string]bool{}
+	hasLaterPlaylist := false
 	for _, member := range members {
 		switch isLater := member.IsLaterThan(importedAt); {
-		case hasReferences && !member.IsReferenced:
+		case hasReferences && !member.IsReferenced || FormatImportKey(member.Name) == "":
 		case IsPlaylist(member.Name):
-			if isLater && wasImported(member.Name) {
-				hasOverwrittenPlaylist[getDirectory(member.Name)] = true
-			}
-		case !HasVideoExtension(member.Name) && !hasExtension(member.Name, segmentExtensions...):
+			hasLaterPlaylist = hasLaterPlaylist || isLater
 		case isLater:
 			later = append(later, member.Name)
 		default:
-			earlier, isEarlierSeries[FormatSeriesName(member.Name)] = append(earlier, member.Name), true
+			earlier = append(earlier, member.Name)
 		}
 	}
+	// An unchanged playlist references no new file.
 	index := slices.IndexFunc(later, func(name string) bool {
-		if HasVideoExtension(name) {
-			return wasImported(name)
-		}
-		// wasImported knows only playlists and video files.
-		series := FormatSeriesName(name)
-		return series != "" && isEarlierSeries[series] || hasOverwrittenPlaylist[getDirectory(name)]
+		return hasReferences && !hasLaterPlaylist || wasImported(FormatImportKey(name))
 	})
 	if index < 0 || len(earlier) == 0 {
 		return nil

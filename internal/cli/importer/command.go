@@ -3,6 +3,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -69,7 +70,7 @@ func (c *importRunCommand) Run(ctx context.Context, connection *client.Client) e
 		return err
 	}
 	defer run.close()
-	if isExport, err := export.IsExport(ctx, run.bucket); err != nil {
+	if isExport, err := export.IsExport(ctx, run.bucket); err != nil && !errors.Is(err, s3bucket.ErrNoListing) { // A plan stores nothing of an export.
 		return err
 	} else if isExport {
 		return c.restoreExport(ctx, run)

@@ -233,12 +233,12 @@ func (p *planner) planReplacement(ctx context.Context, entry *importplan.Entry, 
 		return nil
 	}
 	state, err := p.owners.getState(ctx, entry.ID)
-	if err != nil || state.video == nil {
+	if err != nil || state.video == nil || !p.Reimport && previous.SHA256 != state.video.SHA256 { // Nothing will be replaced.
 		return err
 	} else if previous == nil {
 		earlier.ModifiedAt = state.video.CreatedAt
 	}
-	err = title.CheckOverwrite(ctx, earlier.ModifiedAt, func(name string) bool { return previous == nil || previous.Contains(entry.Source+name) })
+	err = title.CheckOverwrite(ctx, earlier.ModifiedAt, func(key string) bool { return previous == nil || previous.Contains(entry.Source+key) })
 	if errors.Is(err, discovery.ErrMayBeMixed) {
 		entry.Action, entry.Reason = importplan.Review, fmt.Sprintf("%s: %s", err, completionAdvice)
 		return nil

@@ -60,11 +60,11 @@ func (i *importer) newReceipt(entry *importplan.Entry) checkpoint.Receipt {
 			receipt.IsPackage = true
 			receipt.PlaylistURLs = append(receipt.PlaylistURLs, entry.Source+discovery.TrimExtension(file.Name))
 		}
-		if canBecomeTitle(file.Name) && (len(entry.Files) > 1 || file.Name != entry.Name) {
-			receipt.MemberHashes = append(receipt.MemberHashes, checkpoint.HashURL(entry.Source+file.Name))
+		if key := discovery.FormatImportKey(file.Name); key != "" && (len(entry.Files) > 1 || file.Name != entry.Name) {
+			receipt.MemberHashes = append(receipt.MemberHashes, checkpoint.HashURL(entry.Source+key))
 		}
 	}
-	slices.Sort(receipt.MemberHashes)
+	receipt.MemberHashes = slices.Compact(slices.Sorted(slices.Values(receipt.MemberHashes)))
 	return receipt
 }
 

@@ -57,7 +57,7 @@ func openImportWorkspace(workDirectory, name, clusterID string) (*importWorkspac
 		return nil, fmt.Errorf("open the state in %s: %w", directory, err)
 	}
 	w := &importWorkspace{checkpoint.Open(workDirectory, clusterID), database, filepath.Join(directory, "staging")}
-	return w, errors.Join(os.RemoveAll(w.stagingDirectory), os.Mkdir(w.stagingDirectory, 0o700))
+	return w, errors.Join(os.RemoveAll(w.stagingDirectory), os.Mkdir(w.stagingDirectory, 0o700), w.receipts.IndexEarlierReceipts())
 }
 
 func (w *importWorkspace) close() {

@@ -11,6 +11,9 @@ import (
 	"github.com/sovira/vodstore/internal/cli/discovery"
 )
 
+// ErrNoListing may also be the empty listing of a server that omits the bucket's name.
+var ErrNoListing = errors.New("the response is no listing: it has neither keys nor the bucket's name")
+
 // ListFiles implements discovery.Source. It repeats a page that fails, so it yields no key twice.
 func (b *Bucket) ListFiles(ctx context.Context, directory string, isRecursive bool) iter.Seq2[discovery.File, error] {
 	delimiter := "/"
@@ -61,7 +64,7 @@ func (b *Bucket) listPage(ctx context.Context, directory, delimiter, token strin
 	case err := <-done:
 		// The library decodes any XML document, such as a proxy's error page, as an empty listing.
 		if err == nil && page.Name == "" && len(page.Contents)+len(page.CommonPrefixes) == 0 {
-			err = errors.New("the response is no listing: it has neither keys nor the bucket's name")
+			err = ErrNoListing
 		} else if err == nil && page.IsTruncated && page.NextContinuationToken == token {
 			err = errors.New("the server has repeated its continuation token")
 		}

@@ -38,7 +38,7 @@ type Receipt struct {
 	// Fingerprint is that of the source's listing, and SHA256 is that of the video, or empty if that was already deleted.
 	Fingerprint string `json:"fingerprint"`
 	SHA256      string `json:"sha256"`
-	// MemberHashes identify the playlists and video files of a package: the sorted results of HashURL.
+	// MemberHashes identify the playlists, video files and series of segments of a package: the sorted results of HashURL.
 	MemberHashes []uint32 `json:"member_hashes,omitempty"`
 	// PublicPatterns is the formatted list of the patterns that were published.
 	PublicPatterns string `json:"public_patterns"`
@@ -134,7 +134,7 @@ func (s *Store) ListAll(ids []string) (map[string][]Receipt, error) {
 	for _, id := range ids {
 		idsByPartition[getPartition(id)] = append(idsByPartition[getPartition(id)], id)
 	}
-	for _, ids := range idsByPartition {
+	for partition, ids := range idsByPartition {
 		readLists := func(transaction *bbolt.Tx) error {
 			for _, id := range ids {
 				list, err := decodeReceipts(transaction.Bucket([]byte(formatName)), id)
@@ -146,7 +146,7 @@ func (s *Store) ListAll(ids []string) (map[string][]Receipt, error) {
 			}
 			return nil
 		}
-		if err := s.usePartition(ids[0], true, func(database *bbolt.DB) error { return database.View(readLists) }); err != nil {
+		if err := s.usePartition(partition, true, func(database *bbolt.DB) error { return database.View(readLists) }); err != nil {
 			return nil, err
 		}
 	}
@@ -159,7 +159,7 @@ func (s *Store) Put(id string, receipt Receipt) error {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
-	return s.usePartition(id, false, func(database *bbolt.DB) error {
+	return s.usePartition(getPartition(id), false, func(database *bbolt.DB) error {
 		return database.Update(func(transaction *bbolt.Tx) error {
 			bucket, err := transaction.CreateBucketIfNotExists([]byte(formatName))
 			if err != nil {
@@ -187,8 +187,7 @@ func decodeReceipts(bucket *bbolt.Bucket, id string) (list []Receipt, err error)
 func getPartition(id string) uint64 { return xxh3.HashStringSeed(id, 1) % partitionCount }
 
 // usePartition does not call use for a read of a partition that was never written.
-func (s *Store) usePartition(id string, isReadOnly bool, use func(*bbolt.DB) error) error {
-	index := getPartition(id)
+func (s *Store) usePartition(index uint64, isReadOnly bool, use func(*bbolt.DB) error) error {
 	s.mutexes[index].Lock()
 	defer s.mutexes[index].Unlock()
 	path := filepath.Join(s.directory, fmt.Sprintf("%02d.db", index))

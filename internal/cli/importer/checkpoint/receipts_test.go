@@ -22,3 +22,12 @@ func TestStoresShareTheReceiptsOfTheirCluster(t *testing.T) {
 		require.Len(t, list, expectedCount, "cluster %q", clusterID)
 	}
 }
+
+func TestEarlierReceiptsAreFoundByTheirSource(t *testing.T) {
+	store := Open(t.TempDir(), "cluster")
+	require.NoError(t, store.Put("pilot", Receipt{SourceURL: "s3://media/8f3a.mp4"}))
+	require.NoError(t, store.IndexEarlierReceipts())
+	ids, err := store.ListOwners("s3://media/8f3a.mp4")
+	require.NoError(t, err)
+	require.Equal(t, []string{"pilot"}, ids)
+}

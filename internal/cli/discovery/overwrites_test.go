@@ -1,0 +1,32 @@
+package discovery
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPartlyOverwrittenPackageIsRecognized(t *testing.T) {
+	imported := strings.Fields("film.mpd a-1.m4s a-2.m4s b-1.m4s b-2.m4s poster.jpg")
+	wasImported := func(key string) bool {
+		return slices.ContainsFunc(imported, func(name string) bool { return FormatImportKey(name) == key })
+	}
+	for written, isMixed := range map[string]bool{
+		"a-1.m4s": true, "a-1.m4s a-2.m4s": true, "film.mpd a-1.m4s a-2.m4s": true,
+		"a-1.m4s a-2.m4s b-1.m4s b-2.m4s": false, "film.mpd c-1.m4s c-2.m4s": false, "poster.jpg": false, "film.mpd": false,
+	} {
+		var members []Member
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(append(strings.Fields(written), imported...)))) {
+			file := File{Name: name, ModifiedAt: time.Unix(1, 0)}
+			if strings.Contains(written, name) {
+				file.ModifiedAt = time.Unix(2, 0)
+			}
+			members = append(members, Member{File: file, IsReferenced: name != "poster.jpg"})
+		}
+		require.Equal(t, isMixed, errors.Is(checkOneEncoding(members, time.Unix(1, 0), wasImported), ErrMayBeMixed), written)
+	}
+}
