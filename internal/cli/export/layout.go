@@ -40,7 +40,7 @@ type marker struct {
 	ClusterID string `json:"cluster_id"`
 }
 
-// record describes the exported version of one video. With a Size of 0, it has only the hides of a deleted one.
+// record describes the exported version of one video. With a Size of 0, it has only the restrictions of a deleted one.
 type record struct {
 	api.VideoSettings
 	// Directory has the files, and is relative to the export.

@@ -113,7 +113,7 @@ func (r *Restore) omitDeletedVideo(ctx context.Context, exported *record, stored
 	case err != nil:
 		return outcomeFailed, err
 	case exported.Size == 0:
-		return outcomeOmitted, omission("it was deleted, and the export has only its hides")
+		return outcomeOmitted, omission("it was deleted, and the export has only its restrictions")
 	case !hasContent:
 		return outcomeOmitted, omission("it was deleted; pass --reimport to store it again")
 	case result.IsRepeated:

@@ -135,7 +135,8 @@ func (e *exporter) abortUploads(ctx context.Context, prefix string) error {
 // recordDelete changes nothing unless the cluster has a record of the delete: an emptied cluster must not empty its export.
 func (e *exporter) recordDelete(ctx context.Context, id string, previous *record) (outcome, error) {
 	stored, err := e.client.GetRestrictions(ctx, id)
-	if err != nil || !stored.IsDeleted || previous == nil && len(stored.Hides) == 0 {
+	isInherited := len(stored.Hides) > 0 || stored.IsWithdrawn || stored.Period != api.Period{}
+	if err != nil || !stored.IsDeleted || previous == nil && !isInherited {
 		return outcomeUnchanged, err // If the video exists again, the change log has an entry for it.
 	}
 	next := *cmp.Or(previous, newRecordWithoutFiles(id))

@@ -191,3 +191,9 @@ func TestPackagePrefersEntryWithoutSuffix(t *testing.T) {
 	}
 	require.Contains(t, storeBytes(t, buildArchive(files)).Package.Multivariant, "new.m3u8")
 }
+
+func TestFindEntryDisregardsTheMPDOfAnotherTitle(t *testing.T) {
+	archive := buildTitles("+film/master.m3u8:10 +trailer/master.m3u8:10")
+	playlists := []string{"film/master.m3u8", "film/title0.m3u8", "trailer/manifest.mpd"}
+	require.Equal(t, "film/master.m3u8", FindEntry(bytes.NewReader(archive), int64(len(archive)), playlists))
+}

@@ -2,9 +2,15 @@ package video
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 )
+
+// maxLinkExceptionCount bounds the size of a record. Beyond it, the oldest links end.
+const maxLinkExceptionCount, orderRangeBytes = 256, 16
 
 // Lifecycle is the part of a record that changes after its upload. Each change raises the commit order.
 type Lifecycle struct {
@@ -12,6 +18,8 @@ type Lifecycle struct {
 	Availability Availability `cbor:"1,keyasint,omitzero"`
 	// LinkGaps has the times in which other videos may have had the ID before an undelete. Later versions inherit it.
 	LinkGaps LinkGaps `cbor:"4,keyasint,omitzero"`
+	// LinkExceptions has the times of this video that lie within the joined gap, as pairs of little-endian orders.
+	LinkExceptions cbor.ByteString `cbor:"9,keyasint,omitempty"`
 	// Deletion is set while the record is in the trash as the version that was current.
 	Deletion Deletion `cbor:"3,keyasint,omitzero"`
 }
@@ -37,6 +45,25 @@ func (g *LinkGaps) Add(gap OrderRange) {
 // Contains reports whether any range has order.
 func (g *LinkGaps) Contains(order uint64) bool {
 	return slices.ContainsFunc(g[:], func(gap OrderRange) bool { return gap.After < order && order <= gap.Last })
+}
+
+// AddLinkGap is LinkGaps.Add without the loss of the orders between two joined gaps.
+func (l *Lifecycle) AddLinkGap(gap OrderRange) {
+	if oldest, next := l.LinkGaps[len(l.LinkGaps)-1], l.LinkGaps[len(l.LinkGaps)-2]; oldest.Last > 0 && oldest.Last < next.After {
+		exceptions := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte(l.LinkExceptions), oldest.Last), next.After)
+		l.LinkExceptions = cbor.ByteString(exceptions[max(0, len(exceptions)-maxLinkExceptionCount*orderRangeBytes):])
+	}
+	l.LinkGaps.Add(gap)
+}
+
+// IsInLinkGap reports whether order may be the creation of another video with the ID.
+func (l *Lifecycle) IsInLinkGap(order uint64) bool {
+	for pair := range slices.Chunk([]byte(l.LinkExceptions), orderRangeBytes) {
+		if len(pair) == orderRangeBytes && binary.LittleEndian.Uint64(pair) < order && order <= binary.LittleEndian.Uint64(pair[8:]) {
+			return false
+		}
+	}
+	return l.LinkGaps.Contains(order)
 }
 
 // Deletion describes the delete that has moved a video to the trash.

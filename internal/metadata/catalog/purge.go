@@ -186,26 +186,24 @@ func (c *Catalog) resumePurge(ctx context.Context, id string, purge *Purge, need
 }
 
 // PurgeVersions retires those of one video's expired records that have not become current since they were read.
-// The replaced versions of a deleted video expire with it.
+// The replaced versions of a deleted video follow it, because an undelete can precede only its removal.
 func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
 	id, kind := records[0].ID, removal{videostate.OperationExpire, c.needsNotices()}
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
-		var expired, replaced []*video.Record
+		var expired []*video.Record
 		for _, record := range records {
-			if expired = append(expired, &record); !record.Deletion.IsZero() {
-				others, err := c.getShard(id).listExpiredWith(ctx, &record)
-				if replaced = append(replaced, others...); err != nil {
-					return err
-				}
-			}
+			expired = append(expired, &record)
 		}
-		if _, err := c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(replaced), kind); err != nil {
+		if _, err := c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(expired), kind); err != nil {
 			return err
 		}
-		_, err := c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(expired), kind)
+		replaced, err := c.getShard(id).listExpiredWith(ctx, expired)
+		if err == nil {
+			_, err = c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(replaced), kind)
+		}
 		return err
 	})
 }

@@ -124,13 +124,21 @@ func checkTrashEntries(id string, entries []*video.Record, expected []video.Vers
 	return nil
 }
 
-// listExpiredWith returns the replaced versions that were deleted together with entry, unless that has been undeleted.
-func (s *shard) listExpiredWith(ctx context.Context, entry *video.Record) ([]*video.Record, error) {
-	state, err := s.readAllVersions(ctx, entry.ID)
-	if err != nil || state.FindRetained(entry.Version) == nil || !state.FindRetained(entry.Version).ExpiresAt.Equal(entry.ExpiresAt) {
+// listExpiredWith returns the replaced versions that were deleted together with one of expired, and that no undelete can restore.
+func (s *shard) listExpiredWith(ctx context.Context, expired []*video.Record) ([]*video.Record, error) {
+	hasEntryOf := func(records []*video.Record, record *video.Record) bool {
+		return slices.ContainsFunc(records, func(entry *video.Record) bool {
+			return !entry.Deletion.IsZero() && entry.FirstCreatedAt.Equal(record.FirstCreatedAt)
+		})
+	}
+	if !slices.ContainsFunc(expired, func(record *video.Record) bool { return !record.Deletion.IsZero() }) {
+		return nil, nil
+	}
+	state, err := s.readAllVersions(ctx, expired[0].ID)
+	if err != nil {
 		return nil, err
 	}
 	return state.selectRetained(func(record *video.Record) bool {
-		return record.Deletion.IsZero() && record.FirstCreatedAt.Equal(entry.FirstCreatedAt) && state.IsTrashed(record)
+		return state.IsTrashed(record) && hasEntryOf(expired, record) && !hasEntryOf(state.Retained, record)
 	}), nil
 }

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,4 +133,26 @@ func TestLateRetryIsRefusedAfterAHide(t *testing.T) {
 		time.Sleep(11 * time.Minute)
 		require.ErrorIs(v, v.SetPublicPatterns(catalog.WithAttempt(v.Context(), attempt), "pilot", video.Precondition{}, []string{"poster.jpg"}), catalog.ErrOutcomeUnknown)
 	})
+}
+
+// The undelete interrupts each reading of the clock in turn, of which every transaction has one.
+func TestUndeleteDuringTheExpiryRestoresAllVersionsOrNone(t *testing.T) {
+	for interruptedIndex := range int64(10) {
+		runWithTrash(t, func(v trashedVideo) {
+			replaced := v.uploadVersion()
+			v.uploadVersion()
+			v.deleteAs("script")
+			entry, undeleteErr := v.listEntries(catalog.TrashQuery{})[0], kv.ErrNotFound
+			var readingCount atomic.Int64
+			v.SetClock(func() time.Time {
+				if readingCount.Add(1) == interruptedIndex+1 {
+					_, undeleteErr = v.UndeleteVideo(v.Context(), "pilot", nil)
+				}
+				return time.Now()
+			})
+			require.NoError(v, v.PurgeVersions(v.Context(), *entry))
+			_, err := v.GetStoredVersion(v.Context(), replaced.Reference())
+			require.Equal(v, undeleteErr == nil, err == nil, "the undelete returned %v, and the lookup of the replaced version %v", undeleteErr, err)
+		})
+	}
 }

@@ -184,9 +184,7 @@ func (h *history) compareWithModel() {
 		require.Equal(h, h.live.availability, h.state.Current.Availability)
 	}
 	for index, uploaded := range h.versions {
-		if acceptsLink := h.state.AcceptsLink(uploaded.createdAt); acceptsLink || h.state.Current == nil || h.state.Current.LinkGaps[3].Last == 0 { // Gaps may have been joined.
-			require.Equal(h, uploaded.video == h.live, acceptsLink, "link of version %d", index)
-		}
+		require.Equal(h, uploaded.video == h.live, h.state.AcceptsLink(uploaded.createdAt), "link of version %d", index)
 		record := h.state.FindRetained(uploaded.version)
 		require.Equal(h, uploaded.isRemoved || h.live != nil && h.live.current == uploaded, record == nil, "version %d", index)
 		if record != nil {
@@ -220,6 +218,24 @@ func TestRandomCommandsMatchTheModel(t *testing.T) {
 			}
 			h.compareWithModel()
 		}
+	}
+}
+
+func TestLinksOutlastManyUndeletes(t *testing.T) {
+	h := &history{T: t, random: rand.New(rand.NewPCG(1, 0)), state: videostate.State{ID: "pilot"}, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
+	moveToTrash := func() {
+		_, err := h.applyAction(videostate.Delete{TrashRetention: retention})
+		require.NoError(t, err)
+		h.live.isTrashed, h.deleted, h.live = true, append(h.deleted, h.live), nil
+	}
+	for range 12 {
+		h.uploadVersion()
+		restored := h.live.current
+		moveToTrash()
+		h.uploadVersion()
+		moveToTrash()
+		h.undeleteVersion(restored)
+		h.compareWithModel()
 	}
 }
 

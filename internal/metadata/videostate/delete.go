@@ -85,7 +85,7 @@ func (a Undelete) apply(t *transition) error {
 	restored := *target
 	restored.Deletion, restored.ExpiresAt = video.Deletion{}, time.Time{}
 	if t.TrashOrder > target.GetMaxPlacementOrder() { // A later delete may be that of another video.
-		restored.LinkGaps.Add(video.OrderRange{After: target.GetCommitOrder(), Last: t.TrashOrder})
+		restored.AddLinkGap(video.OrderRange{After: target.GetCommitOrder(), Last: t.TrashOrder})
 	}
 	restored.OrderAfter(&video.Record{Generation: t.GetLastOrder()}, t.Now)
 	t.setCurrent(OperationUndelete, &restored, 0)

@@ -87,7 +87,7 @@ func (s *State) AcceptsLink(createdAt time.Time) bool {
 		return s.Current != nil
 	}
 	order := schema.EncodeTime(createdAt)
-	return order > s.ErasureOrder && !createdAt.Before(s.Current.FirstCreatedAt) && !s.Current.LinkGaps.Contains(order)
+	return order > s.ErasureOrder && !createdAt.Before(s.Current.FirstCreatedAt) && !s.Current.IsInLinkGap(order)
 }
 
 // replaceRetained removes the record of version, and adds the records that are not nil.
