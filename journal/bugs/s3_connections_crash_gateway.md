@@ -6,7 +6,7 @@
 
 **Cause.** fasthttp takes EMFILE for permanent, and the S3 port was not counted in the gateway's limit on connections.
 
-**Fix.** Both ports accept through `descriptors.Listener`, which repeats a temporary failure, and share one pool, which closes the longest idle connection of either. The S3 port also has a pool of its own: 8,192 connections, and under 24,576 descriptors a sixteenth to a third of them. A request's header must arrive within 30 s.
+**Fix.** Both ports accept through `descriptors.Listener`, which repeats a temporary failure, and share one pool, which closes the longest idle connection of either. The S3 port also has a pool of its own: 8,192 connections and at most half of the descriptors, or under 8,192 descriptors a sixteenth. A request's header must arrive within 30 s.
 
 **Test.** `TestGuards/FileLimit` and `TestAcceptOutlastsALackOfDescriptors`.
 

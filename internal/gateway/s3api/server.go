@@ -78,10 +78,14 @@ func Serve(ctx context.Context, socket net.Listener, config Config) error {
 	})
 }
 
-// getMaxConnectionCount leaves most of fileLimit to viewers. Each of the first 512 writes also takes a spool file,
-// which must fit in the tenth that connections leave free.
+// getMaxConnectionCount leaves half of fileLimit to viewers. Each of the first maxSpoolFileCount writes also takes
+// a spool file, and those must fit in the tenth that connections leave free.
 func getMaxConnectionCount(fileLimit int) int {
-	return min(max(fileLimit/16, fileLimit/2-4096, 1), maxConnectionCount)
+	const maxSpoolFileCount = 512
+	if spareCount := fileLimit / 16; spareCount < maxSpoolFileCount {
+		return max(spareCount, 1)
+	}
+	return min(fileLimit/2, maxConnectionCount)
 }
 
 func (s *server) newApp() (*fiber.App, error) {
