@@ -72,6 +72,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [catalog-client](catalog-client.md): Hedged reads, and retries by identity.
 - [catalog-rebuild](catalog-rebuild.md): Rebuilding records from the storage nodes.
 - [pending-writes](pending-writes.md): Showing a write only after its markers.
+- [missing-copies](missing-copies.md): One record of the missing and corrupt copies, for repair and health.
 - [explicit-identity](explicit-identity.md): Formatting disks, a closed empty catalog, and the removal of external etcd.
 - [retired-nodes](retired-nodes.md): Retiring removed and lost nodes, and salvaging their writes.
 - [complete-knowledge](complete-knowledge.md): Repaired markers instead of a point-in-time log, and why a rebuild acts only once.

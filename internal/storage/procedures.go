@@ -100,7 +100,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 
 	store, statistics, windows := s.store.GetStatus(), s.queue.GetStatistics(), s.windows.GetStatistics()
 	status := &control.StorageStatus{
-		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
+		InventoryID: store.InventoryID, CopyCount: store.CopyCount, ReplicaCount: store.ReplicaCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
 		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,

@@ -86,7 +86,7 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 	for _, server := range servers {
 		storedBytes += float64(server.Status.StoredBytes)
 		spaceBytes += float64(server.Status.StoredBytes + server.Status.FreeBytes)
-		copyCount += float64(server.Status.CopyCount)
+		copyCount += countFragmentFiles(server)
 		weights[server.ID] = r.config.GetUploadWeight(server.ID)
 		uploadWeight += weights[server.ID]
 	}
@@ -99,7 +99,7 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 		share := min(spaceShare, weights[server.ID]/uploadWeight, 1.0/video.TotalFragments)
 		held := float64(server.Status.StoredBytes) / storedBytes
 		// Bytes alone would mistake a few large videos for an imbalance.
-		isNearlyEmpty := held < startFraction*share && float64(server.Status.CopyCount) < startFraction*share*copyCount
+		isNearlyEmpty := held < startFraction*share && countFragmentFiles(server) < startFraction*share*copyCount
 		if share*copyCount >= minShareCopies && (isNearlyEmpty || s.isReceiving[location{node: server.ID}] && held < stopFraction*share) {
 			next.receivers = append(next.receivers, receiver{location{node: server.ID}, (share - held) * storedBytes})
 		} else if disks := s.listReceivingDisks(server); len(disks) > 0 {
@@ -123,6 +123,11 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 		return nil
 	}
 	return next
+}
+
+// countFragmentFiles omits the read replicas, which a new node may get before any home.
+func countFragmentFiles(server *health.Server) float64 {
+	return float64(server.Status.CopyCount - server.Status.ReplicaCount)
 }
 
 // isInterrupted reports whether target cannot receive copies now, and may do so again.

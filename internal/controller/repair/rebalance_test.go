@@ -85,3 +85,17 @@ func TestReturnedReceiverIsKeptIfThePlanChangesDuringPlanning(t *testing.T) {
 		require.Contains(t, repairer.rebalance.isReceiving, location{node: nodeCount}, "oldPlanReadCount is %d", oldPlanReadCount)
 	}
 }
+
+func TestNewNodeThatHasOnlyReplicasIsFilled(t *testing.T) {
+	const nodeCount = 13
+	view := &health.View{ByID: make([]health.Server, nodeCount+1)}
+	for id := video.NodeID(1); id <= nodeCount; id++ {
+		server := &view.ByID[id]
+		server.Node, server.Level = cluster.Node{ID: id, Name: fmt.Sprint("storage-", id), Mode: cluster.ModeActive}, health.Up
+		if server.Status = (control.StorageStatus{CopyCount: 200, StoredBytes: 200, FreeBytes: 800}); id == nodeCount {
+			server.Status = control.StorageStatus{CopyCount: 100, ReplicaCount: 100, FreeBytes: 1000}
+		}
+		view.Registered = append(view.Registered, server)
+	}
+	require.NotNil(t, New(Config{Rebalance: true, GetUploadWeight: func(video.NodeID) float64 { return 1 }}).PlanRebalancing(view))
+}

@@ -68,6 +68,7 @@ type StorageStatus struct {
 	QueueLength   int
 	FragmentReads uint64
 	CopyCount     int
+	ReplicaCount  int   // the part of CopyCount; v0.8.0 reports 0
 	StoredBytes   int64 // without read replicas
 	FreeBytes     int64 // on writable disks; 0 when the node cannot accept copies
 	Disks         []DiskStatus

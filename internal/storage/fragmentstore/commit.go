@@ -50,6 +50,9 @@ func (w *Writer) beginCommit() error {
 		if existing, found := store.index.get(key); found && existing.getSize() != w.header.getFileSize() {
 			w.cancel(fmt.Errorf("%w: %s has %d bytes, not %d", ErrConflict, key, existing.getSize(), w.header.getFileSize()))
 		}
+		if w.session != w.disk.session.Load() && w.disk.drain.Load() != nil { // The drain does not wait for this writer.
+			w.cancel(fmt.Errorf("%w: %s is draining, and had an outage during the write of %s", ErrDiskFailed, w.disk.root, key))
+		}
 		err := context.Cause(w.ctx)
 		if err == nil && other == nil {
 			store.commits[key] = make(chan struct{})

@@ -59,7 +59,6 @@ type disk struct {
 	arena                    atomic.Pointer[diskArena]
 	evictionLock, shrinkLock *semaphore.Weighted
 	drain                    atomic.Pointer[diskDrain] // nil unless the disk is draining
-	writerCount              atomic.Int32
 	calls                    callTracker
 	session                  atomic.Pointer[diskSession]
 	probeCount               atomic.Uint64

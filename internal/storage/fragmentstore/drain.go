@@ -108,7 +108,9 @@ func (d *disk) countCopies() int {
 }
 
 // isEmpty reads writerCount first, because a write leaves it only after its copy is indexed.
-func (d *disk) isEmpty() bool { return d.writerCount.Load() == 0 && d.countCopies() == 0 }
+func (d *disk) isEmpty() bool {
+	return d.session.Load().writerCount.Load() == 0 && d.countCopies() == 0
+}
 
 // describe returns the state of the disk, and why it is not writable.
 func (r *diskDrain) describe(d *disk) (api.DiskState, error) {

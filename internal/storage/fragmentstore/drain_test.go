@@ -149,3 +149,20 @@ func TestDrainLeavesTheArenaAlone(t *testing.T) {
 		require.Equal(t, arenaBytes, status.ArenaBytes, "a read-only disk cannot shrink it")
 	})
 }
+
+func TestDrainDoesNotWaitForAWriteFromBeforeAnOutage(t *testing.T) {
+	fileSystem := faultfs.New()
+	store := openStore(t, fileSystem, "/first", "/second")
+	store.SetDraining(1, true)
+	_, stuck, err := startCopy(store, 3, 1000)
+	require.NoError(t, err)
+	defer stuck.Close()
+	fileSystem.SetHook(func(string, string) error { return syscall.EIO })
+	store.ProbeDisk(0)
+	fileSystem.SetHook(nil)
+	store.ProbeDisk(0)
+	store.SetDraining(0, true)
+	require.Equal(t, api.DiskDrained, drainFirstDisk(t, store, nil).State)
+	require.Error(t, stuck.Commit(nil))
+	require.Equal(t, api.DiskDrained, store.GetStatus().Disks[0].State)
+}

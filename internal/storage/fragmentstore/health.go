@@ -36,6 +36,8 @@ type diskSession struct {
 	// directorySync is not shared with later sessions, because a stuck call may hold its mutex.
 	directorySync directorySync
 	stateFile     stateFile
+	// writerCount omits the writers of earlier sessions, which may be stuck on a disk that has been replaced.
+	writerCount atomic.Int32
 	// reopenFailure is why the last attempt to end the outage failed.
 	reopenFailure atomic.Pointer[outageError]
 	// listingSlot is held by the one listing that may be in progress.

@@ -60,6 +60,7 @@ type diskUsage struct {
 	storedBytes int64
 	// replicaBytes is the part of storedBytes in read replicas.
 	replicaBytes int64
+	replicaCount int
 }
 
 // addUsage counts the file of stored once more, or once less if sign is -1.
@@ -69,6 +70,7 @@ func (i *index) addUsage(stored record, sign int) {
 	usage.copyCount, usage.storedBytes = usage.copyCount+sign, usage.storedBytes+byteCount
 	if stored.key.unpack().IsReplica() {
 		usage.replicaBytes += byteCount
+		usage.replicaCount += sign
 	}
 }
 

@@ -245,6 +245,7 @@ type Status struct {
 	// InventoryID changes at each start, and whenever copies may have been lost unnoticed by peers.
 	InventoryID   uint64
 	CopyCount     int
+	ReplicaCount  int // the part of CopyCount
 	DamagedCount  int
 	OpenFileCount int
 	// StoredBytes, and FreeBytes and ReplicaBytes of the writable disks, are sums of those of Disks.
@@ -266,6 +267,7 @@ func (s *Store) GetStatus() Status {
 		diskStatus := disk.getStatus()
 		diskStatus.CopyCount, diskStatus.StoredBytes = usage[disk.index].copyCount, usage[disk.index].storedBytes-usage[disk.index].replicaBytes
 		status.StoredBytes += diskStatus.StoredBytes
+		status.ReplicaCount += usage[disk.index].replicaCount
 		status.Disks = append(status.Disks, diskStatus)
 		if diskStatus.Error == nil {
 			status.FreeBytes, status.ReplicaBytes = status.FreeBytes+diskStatus.FreeBytes, status.ReplicaBytes+diskStatus.ReplicaBytes

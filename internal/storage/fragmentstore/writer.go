@@ -31,12 +31,13 @@ type Writer struct {
 	// EvictsPages keeps all but the start of the copy out of the page cache. Set it before the first write.
 	EvictsPages bool
 
-	store  *Store
-	disk   *disk
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	header header
-	file   File
+	store   *Store
+	disk    *disk
+	session *diskSession // that counts the writer
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	header  header
+	file    File
 	// allocation is the extent of arena that file covers, or nil for an ordinary file.
 	arena          *diskArena
 	allocation     *arena.Allocation
@@ -116,8 +117,8 @@ func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err erro
 		}
 		path := filepath.Join(w.disk.directory, w.temporaryName)
 		if w.file, err = w.disk.createFile(path); w.disk.recordFailure(err) == nil {
-			w.temporaryPath = path
-			w.disk.writerCount.Add(1)
+			w.temporaryPath, w.session = path, w.disk.session.Load()
+			w.session.writerCount.Add(1)
 			return nil
 		}
 	}
@@ -302,7 +303,7 @@ func (w *Writer) Close() {
 	if w.file != nil {
 		_ = w.file.Close() // Sync has reported the write errors of a committed file.
 		w.file = nil
-		w.disk.writerCount.Add(-1)
+		w.session.writerCount.Add(-1)
 	}
 	if w.temporaryPath != "" {
 		_ = w.disk.recordFailure(w.disk.removeFile(w.temporaryPath))
