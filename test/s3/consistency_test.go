@@ -57,6 +57,7 @@ func (h *harness) testRepeatedCalls(t *testing.T) {
 	for _, key := range []string{"changed", "unchanged"} {
 		require.Contains(t, sendAttempt(1, key, http.MethodPost, "media/commit", commitBody, http.StatusOK), first.Version)
 		sendAttempt(1, key, http.MethodPost, "media/commit", `{"prefix": "vod/repeated/", "entry": "master.m3u8"}`, http.StatusUnprocessableEntity)
+		sendAttempt(1, key, http.MethodPost, "media/commit", `{"prefix": "vod/another/"}`, http.StatusUnprocessableEntity)
 	}
 	current, err := h.api.GetVideo(t.Context(), "repeated")
 	require.NoError(t, err)

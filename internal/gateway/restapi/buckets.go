@@ -90,6 +90,8 @@ func (s *Server) commitPrefix(writer http.ResponseWriter, request *http.Request)
 	videoID, logID, err := s.Staging.LocatePrefix(request.Context(), bucket, commit.Prefix)
 	if err != nil {
 		return writeBucketResult(writer, nil, err)
+	} else if err := s.bindKeyToBody(request, body.Bytes()); err != nil {
+		return err
 	}
 	request.Body = io.NopCloser(&body)
 	return s.serveOnce(writer, request, cmp.Or(videoID, logID), http.StatusOK, func(writer http.ResponseWriter, request *http.Request) error {

@@ -1,6 +1,7 @@
 package restapi
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -103,6 +104,22 @@ func (s *Server) serveOnce(writer http.ResponseWriter, request *http.Request, id
 		return err
 	}
 	return s.writeEarlierResult(writer, request, id, status, earlier)
+}
+
+// bindKeyToBody refuses a key that has had another body. It is for a request whose body selects the location of its receipt.
+func (s *Server) bindKeyToBody(request *http.Request, body []byte) error {
+	key := request.Header.Get(api.IdempotencyKeyHeader)
+	if key == "" {
+		return nil
+	}
+	attempt := catalog.NewAttempt(key, time.Time{}).DeriveAttempt("body of " + request.URL.RequestURI())
+	attempt.SetBodyDigest(sha256.Sum256(body))
+	ctx := catalog.WithAttempt(request.Context(), attempt)
+	earlier, err := s.Videos.RunOnce(ctx, catalog.SettingsID, func() error { return s.Catalog.RecordResponse(ctx, catalog.SettingsID) })
+	if earlier == nil {
+		return err
+	}
+	return earlier.CheckSameBody(catalog.SettingsID, false, attempt.GetBodyDigest())
 }
 
 func (s *Server) writeEarlierResult(writer http.ResponseWriter, request *http.Request, id string, status int, earlier *service.EarlierResult) error {
