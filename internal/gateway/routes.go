@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/descriptors"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/s3api"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -25,14 +26,15 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 	// The store serves the requests that a shutdown lets finish.
 	storeContext, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()
-	g.rest.Staging = g.newStagingStore(storeContext)
+	barrier := &s3api.Barrier{}
+	g.rest.Staging = g.newStagingStore(storeContext, barrier)
 	g.outage.connections.Store(descriptors.NewPool(ctx))
 	handler, err := g.newHandler(ctx)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return g.serveS3(ctx, g.rest.Staging) })
+	group.Go(func() error { return g.serveS3(ctx, g.rest.Staging, barrier) })
 	group.Go(func() error { return g.serveHTTP(ctx, listener, handler) })
 	return group.Wait()
 }

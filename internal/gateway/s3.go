@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -16,11 +17,14 @@ import (
 // stagingMemoryDivisor gives the memory of staged S3 objects from that of uploads.
 const stagingMemoryDivisor = 4
 
-func (g *gateway) newStagingStore(ctx context.Context) *staging.Store {
+func (g *gateway) newStagingStore(ctx context.Context, barrier *s3api.Barrier) *staging.Store {
 	store := staging.New(ctx, staging.Config{
 		Videos: g.videos, CheckReady: g.checkStagingReady, MemoryBytes: divideMemory(&g.config).uploads / stagingMemoryDivisor,
 		CheckWritable: g.rest.Site.CheckWritable, Pauses: &g.pauses,
+		WaitForRequests: barrier.WaitForRequests, SettlePeerWrites: g.settlePeerWrites,
+		IntentDirectory: filepath.Join(string(g.config.SpoolDir), "s3-writes-"+g.node.Name),
 	})
+	g.handleSettleRequests(store)
 	control.ReplayPacks.Handle(g.node.Mux, store.ReplayPacks)
 	return store
 }
@@ -45,7 +49,7 @@ func (g *gateway) waitForTime(ctx context.Context) (time.Time, error) {
 }
 
 // serveS3 returns at once without --s3-listen.
-func (g *gateway) serveS3(ctx context.Context, store *staging.Store) error {
+func (g *gateway) serveS3(ctx context.Context, store *staging.Store, barrier *s3api.Barrier) error {
 	if g.config.S3Listen == "" {
 		return nil
 	}
@@ -53,7 +57,7 @@ func (g *gateway) serveS3(ctx context.Context, store *staging.Store) error {
 	if err != nil {
 		return err
 	}
-	config := s3api.Config{Store: store, Secrets: g.secrets, Logger: g.node.Logger, ReadClock: g.waitForTime, Connections: g.outage.connections.Load()}
+	config := s3api.Config{Store: store, Barrier: barrier, Secrets: g.secrets, Logger: g.node.Logger, ReadClock: g.waitForTime, Connections: g.outage.connections.Load()}
 	if g.config.TLSCertificate != "" {
 		config.TLS = g.newTLSConfig()
 	}

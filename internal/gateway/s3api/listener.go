@@ -4,7 +4,10 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,7 +21,17 @@ const (
 // each write without waiting for the last response, so only that order tells which version of a playlist is the last.
 type listener struct {
 	net.Listener
+	// pipelines has each *connection with a pipelinePath as a key.
+	pipelines sync.Map
+
+	mutex          sync.Mutex
 	lastRegistered <-chan struct{}
+}
+
+func (l *listener) getLastRegistered() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastRegistered
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -26,6 +39,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	previous, hasRequest, isRegistered := l.lastRegistered, make(chan struct{}), make(chan struct{})
 	l.lastRegistered = isRegistered
 	go func() {
@@ -36,7 +51,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		waitUnlessNil(previous)
 	}()
-	return &connection{Conn: accepted, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}, nil
+	return &connection{Conn: accepted, listener: l, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}, nil
 }
 
 func waitUnlessNil(isDone <-chan struct{}) {
@@ -47,6 +62,7 @@ func waitUnlessNil(isDone <-chan struct{}) {
 
 type connection struct {
 	net.Conn
+	listener *listener
 	// previous is closed once all earlier connections have called register for their first request.
 	previous <-chan struct{}
 	register func()
@@ -54,6 +70,12 @@ type connection struct {
 	mutex sync.Mutex
 	// readDeadline, unless zero, replaces idleTimeout.
 	readDeadline time.Time
+	// pipelinePath is the bucket/key of the last request, if ffmpeg has sent that on a persistent connection.
+	pipelinePath string
+	// readingSince is zero outside Read.
+	readingSince time.Time
+	// omitsResponses means that ffmpeg has sent a request without waiting for the last response.
+	omitsResponses bool
 }
 
 func findConnection(wrapped net.Conn) *connection {
@@ -75,16 +97,50 @@ func (c *connection) Read(destination []byte) (int, error) {
 	if c.readDeadline.IsZero() {
 		_ = c.Conn.SetReadDeadline(time.Now().Add(idleTimeout)) // It fails only if Read does.
 	}
+	c.readingSince = time.Now()
 	c.mutex.Unlock()
-	return c.Conn.Read(destination)
+	count, err := c.Conn.Read(destination)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readingSince = time.Time{}
+	return count, err
 }
 
+func (c *connection) setPipelinePath(path string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pipelinePath = path; path != "" {
+		c.listener.pipelines.Store(c, nil)
+	}
+}
+
+// hasEvent reports whether the socket has one of the poll events, or has failed.
+func (c *connection) hasEvent(events int16) (hasEvent bool) {
+	socket, err := c.Conn.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = socket.Control(func(descriptor uintptr) {
+			count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0) // After an error, count is -1.
+			hasEvent = count > 0
+		})
+	}
+	return hasEvent || err != nil
+}
+
+// Write sends nothing to an ffmpeg that pipelines. It would close with unread responses, so its kernel would drop the unsent requests.
 func (c *connection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	c.omitsResponses = c.omitsResponses || c.pipelinePath != "" && c.hasEvent(unix.POLLIN)
+	omitsResponses := c.omitsResponses
+	c.mutex.Unlock()
+	if omitsResponses {
+		return len(data), nil
+	}
 	_ = c.SetWriteDeadline(time.Now().Add(idleTimeout))
 	return c.Conn.Write(data)
 }
 
 func (c *connection) Close() error {
 	c.register()
+	c.listener.pipelines.Delete(c)
 	return c.Conn.Close()
 }

@@ -44,6 +44,8 @@ type Config struct {
 	ReadClock func(context.Context) (time.Time, error)
 	// Connections is shared with the gateway's other port.
 	Connections *descriptors.Pool
+	// Barrier is that of the store.
+	Barrier *Barrier
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
 }
@@ -64,7 +66,9 @@ func Serve(ctx context.Context, socket net.Listener, config Config) error {
 	}
 	own := descriptors.NewFixedPool(getMaxConnectionCount(descriptors.GetUsage().Limit))
 	limited := descriptors.LimitConnections(ctx, socket, own, config.Connections)
-	var accepted net.Listener = &listener{Listener: limited}
+	ordered := &listener{Listener: limited}
+	config.Barrier.listener.Store(ordered)
+	var accepted net.Listener = ordered
 	if config.TLS != nil {
 		accepted = tls.NewListener(accepted, config.TLS)
 	}

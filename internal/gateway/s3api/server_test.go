@@ -37,7 +37,7 @@ func startEndpoint(t *testing.T, clockOffset time.Duration) (url string, keys aw
 	require.NoError(t, err)
 	keys.AccessKeyID, keys.SecretAccessKey = api.DeriveS3Keys(credentials.DigestToken(tokens[0]))
 	config := Config{
-		Secrets: &secrets.Store{Credentials: created}, Logger: slog.New(slog.DiscardHandler), Connections: descriptors.NewFixedPool(10),
+		Secrets: &secrets.Store{Credentials: created}, Logger: slog.New(slog.DiscardHandler), Connections: descriptors.NewFixedPool(10), Barrier: &Barrier{},
 		ReadClock: func(context.Context) (time.Time, error) { return time.Now().Round(0).Add(clockOffset), nil },
 	}
 	require.NoError(t, config.Secrets.Initialize())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // arrivals orders the PUTs in progress. ffmpeg does not wait for a response, so it has several of one playlist
@@ -15,7 +16,8 @@ type arrivals struct {
 }
 
 type arrival struct {
-	path      string   // bucket/key
+	path      string // bucket/key
+	startedAt time.Time
 	successor *arrival // a later PUT of the key that has been queued first
 	isDone    chan struct{}
 	err       error
@@ -24,7 +26,7 @@ type arrival struct {
 func (a *arrivals) add(bucket, key string) *arrival {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	added := &arrival{path: bucket + "/" + key, isDone: make(chan struct{})}
+	added := &arrival{path: bucket + "/" + key, startedAt: time.Now(), isDone: make(chan struct{})}
 	a.pending = append(a.pending, added)
 	return added
 }
@@ -54,13 +56,13 @@ func (a *arrivals) enqueueInOrder(own *arrival, enqueue func() <-chan error) err
 	return <-result
 }
 
-// waitForPrefix returns once the PUTs under prefix that are in progress now have ended.
-func (a *arrivals) waitForPrefix(ctx context.Context, bucket, prefix string) error {
+// waitForPrefix returns once the PUTs under pathPrefix that are in progress now have ended.
+func (a *arrivals) waitForPrefix(ctx context.Context, pathPrefix string) error {
 	a.mutex.Lock()
 	pending := slices.Clone(a.pending)
 	a.mutex.Unlock()
 	for _, other := range pending {
-		if strings.HasPrefix(other.path, bucket+"/"+prefix) {
+		if strings.HasPrefix(other.path, pathPrefix) {
 			select {
 			case <-other.isDone:
 			case <-ctx.Done():

@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
@@ -36,6 +37,7 @@ func repeatAfterConflict(attempt func() error) (err error) {
 }
 
 // runCommit waits for this gateway's other commit of d, which is usually an earlier attempt of the same client.
+// A single file waits through an outage like a pack, ahead of its later writes.
 func (s *Store) runCommit(ctx context.Context, d directory, commit func() error) error {
 	id, isDone := d.getLogID(), make(chan struct{})
 	s.mutex.Lock()
@@ -52,12 +54,15 @@ func (s *Store) runCommit(ctx context.Context, d directory, commit func() error)
 	if previous != nil {
 		<-previous
 	}
-	release, err := s.Videos.AcquireUploadSlot()
-	if err != nil {
-		return err
+	attempt := func() error {
+		release, err := s.Videos.AcquireUploadSlot()
+		if err != nil {
+			return err
+		}
+		defer release()
+		return repeatAfterConflict(commit)
 	}
-	defer release()
-	if err := repeatAfterConflict(commit); err != nil {
+	if err := retryIf(ctx, d.isSingleFile(), attempt); err != nil {
 		s.scheduleCompaction(d)
 		return err
 	}
@@ -68,6 +73,11 @@ func (s *Store) runCommit(ctx context.Context, d directory, commit func() error)
 // Commit makes the objects under a prefix the current version of its video, or changes nothing. It stores no version
 // that would equal the current one, and then reports isUnchanged. Only a new version stores the receipt of the catalog.Attempt in ctx.
 func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitRequest) (record *api.Video, isUnchanged bool, err error) {
+	return s.commit(ctx, bucket, request, false)
+}
+
+// commit with outlastsOutage repeats the upload of the same objects.
+func (s *Store) commit(ctx context.Context, bucket string, request api.CommitRequest, outlastsOutage bool) (record *api.Video, isUnchanged bool, err error) {
 	if err := s.CheckWritable(ctx); err != nil {
 		return nil, false, err
 	}
@@ -83,7 +93,7 @@ func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitReq
 	baseline, err := readView(ctx, s, d, (*view).newCommitBaseline)
 	if err != nil {
 		return nil, false, err
-	} else if err := s.arrivals.waitForPrefix(ctx, bucket, d.root); err != nil {
+	} else if err := s.waitForWrites(ctx, d); err != nil {
 		return nil, false, err
 	}
 	err = s.runCommit(ctx, d, func() error {
@@ -100,8 +110,10 @@ func (s *Store) Commit(ctx context.Context, bucket string, request api.CommitReq
 			record = s.Videos.DescribeVideo(plan.unchanged)
 			return nil
 		}
-		record, err = s.commitPrefix(ctx, d, plan)
-		return err
+		return retryIf(ctx, outlastsOutage, func() (err error) {
+			record, err = s.commitPrefix(ctx, d, plan)
+			return err
+		})
 	})
 	return record, isUnchanged, err
 }
@@ -157,6 +169,7 @@ func (s *Store) commitFile(ctx context.Context, d directory, object *Object, sou
 	} else if err := s.checkOwner(ctx, d, plan.foreignVideo); err != nil {
 		return err
 	}
+	plan.upload.ResolveTimeout = retryTimeout
 	_, err = s.ingestSnapshot(ctx, d, plan, []int64{0}, source, object.Size)
 	return err
 }
@@ -181,10 +194,12 @@ func (s *Store) ingestSnapshot(ctx context.Context, d directory, plan *commitPla
 		return record, cmp.Or(prepareErr, err)
 	}
 	// The commit may have failed because a deletion has aborted it.
-	if service.ToProblem(err).Status == http.StatusServiceUnavailable && s.Videos.Catalog.AbortUpload(ctx, video.Reference{ID: d.videoID, Version: prepared.Version}) == nil {
-		err = cmp.Or(checkWithdrawal(ctx), err)
+	if service.ToProblem(err).Status != http.StatusServiceUnavailable {
+		return nil, err
+	} else if s.Videos.Catalog.AbortUpload(ctx, video.Reference{ID: d.videoID, Version: prepared.Version}) != nil {
+		return nil, errors.Join(err, ingest.ErrUnconfirmed)
 	}
-	return nil, err
+	return nil, cmp.Or(checkWithdrawal(ctx), err)
 }
 
 // logSnapshot returns the snapshot of plan with the extents of version.
@@ -200,6 +215,8 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 		if prepared.EntryKeys, err = findEntryKeys(d.root, &prepared, stored, source); err != nil {
 			return nil, err
 		} else if err := plan.checkEntryKeys(d, prepared.EntryKeys); err != nil {
+			return nil, err
+		} else if err := plan.checkRenditions(d, stored, prepared.EntryKeys); err != nil {
 			return nil, err
 		}
 	}

@@ -52,7 +52,7 @@ func (v *view) planFileCommit(d directory, object *Object) *commitPlan {
 func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline commitBaseline) *commitPlan {
 	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: v.listObjects(), Entry: v.selectEntry(d, request.Entry)})
 	plan.upload.EntryPath, plan.upload.PublicPatterns, plan.upload.KeepsPublicPatterns = plan.next.Entry, request.Public, len(request.Public) == 0
-	changes := v.listChanges()
+	changes, losses := v.listChanges(), v.listLostWrites()
 	hasChanges := len(changes) > 0
 	for _, change := range changes {
 		if change.ModifiedAt.After(plan.lastChangedAt) {
@@ -62,6 +62,8 @@ func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline
 	switch {
 	case baseline.isWithdrawn(v):
 		plan.refusal = newWithdrawalProblem(d)
+	case len(losses) > 0:
+		plan.refusal = newLostWriteProblem(d, losses)
 	case len(plan.next.Objects) == 0:
 		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no object under %q", d.bucket, d.root)
 	case v.isTrashed() && !hasChanges:
@@ -75,6 +77,8 @@ func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline
 		// An empty log is erased, and the next one starts later.
 		if baseline.isWithdrawn(v) || max(v.Start, v.DiscardedAt) > prepared.Position || v.lacksAnyKey(prepared.EntryKeys) || v.isEmpty() {
 			return newWithdrawalProblem(d)
+		} else if losses := v.listLostWrites(); len(losses) > 0 {
+			return newLostWriteProblem(d, losses)
 		}
 		return nil
 	}

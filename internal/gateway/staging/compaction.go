@@ -83,7 +83,8 @@ func (v *view) planCompaction() *compaction {
 			planned.isReferenced[source.Version] = true
 		}
 	}
-	planned.isEmpty, planned.hasChanges = v.isEmpty() && len(v.Uploads) == 0, len(v.listChanges())+len(v.listUploads()) > 0
+	lossCount := len(v.listLostWrites())
+	planned.isEmpty, planned.hasChanges = v.isEmpty() && len(v.Uploads)+lossCount == 0, len(v.listChanges())+len(v.listUploads())+lossCount > 0
 	return planned
 }
 

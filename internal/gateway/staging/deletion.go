@@ -21,7 +21,11 @@ func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []str
 	if err := s.CheckWritable(ctx); err != nil {
 		return nil, err
 	}
-	bucket, err := s.GetBucket(ctx, bucketName)
+	var bucket *api.Bucket
+	err := retryWhileUnavailable(ctx, func() (err error) {
+		bucket, err = s.GetBucket(ctx, bucketName)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -105,9 +109,11 @@ func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned 
 		kind = forgetObject
 	}
 	for _, key := range keys {
-		if isListed[key] = true; v.findObject(key) != nil {
+		exists := v.findObject(key) != nil
+		if isListed[key] = true; exists || v.findLostWrite(key) != nil {
 			planned.operations = append(planned.operations, operation{Kind: kind, Object: v.newDeletion(key, now)})
-		} else if v.hasForeignVideo() {
+		}
+		if !exists && v.hasForeignVideo() {
 			planned.missedKeys, planned.foreignVersion = append(planned.missedKeys, key), v.Current.Version
 		}
 		planned.affectsVideo = planned.affectsVideo || v.findCommitted(key) != nil

@@ -192,6 +192,14 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	return err
 }
 
+// retryIf is retryWhileUnavailable if mayRetry, and otherwise one attempt.
+func retryIf(ctx context.Context, mayRetry bool, attempt func() error) error {
+	if mayRetry {
+		return retryWhileUnavailable(ctx, attempt)
+	}
+	return attempt()
+}
+
 func (s *Store) writePack(ctx context.Context, request packRequest, batch []*queuedWrite) error {
 	if err := s.Videos.Catalog.CheckUpgradeComplete(ctx); err != nil {
 		return err

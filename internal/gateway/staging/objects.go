@@ -16,18 +16,11 @@ const commitName = "_COMMIT"
 
 // PutObject returns once the object is durable, and a single file once it is the current version of its video.
 func (s *Store) PutObject(ctx context.Context, bucket, key string, headers map[string]string, content io.Reader) (*Object, error) {
-	return s.BeginPut(bucket, key)(ctx, headers, content)
+	return s.finishPut(ctx, s.arrivals.add(bucket, key), bucket, key, false, headers, content)
 }
 
-// BeginPut orders a PutObject after those of the key that this gateway has begun. The caller must call finish.
-func (s *Store) BeginPut(bucket, key string) (finish func(context.Context, map[string]string, io.Reader) (*Object, error)) {
-	own := s.arrivals.add(bucket, key)
-	return func(ctx context.Context, headers map[string]string, content io.Reader) (*Object, error) {
-		return s.finishPut(ctx, own, bucket, key, headers, content)
-	}
-}
-
-func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, headers map[string]string, content io.Reader) (object *Object, err error) {
+// finishPut removes own.
+func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, isFromFFmpeg bool, headers map[string]string, content io.Reader) (object *Object, err error) {
 	d, received, err := s.receiveWrite(ctx, s.assumeBucket(bucket, key), bucket, key, content)
 	if err != nil {
 		s.arrivals.remove(own, err)
@@ -35,9 +28,12 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 	}
 	defer received.release()
 	object = &Object{Key: key, Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: headers}
+	if isFromFFmpeg {
+		object.ArrivedAt = s.convertToClusterTime(own.startedAt)
+	}
 	if d.isCommitKey(key) {
 		s.arrivals.remove(own, nil)
-		_, _, err = s.Commit(ctx, bucket, api.CommitRequest{Prefix: d.root})
+		_, _, err = s.commit(ctx, bucket, api.CommitRequest{Prefix: d.root}, true)
 		return object, err
 	}
 	defer func() { s.arrivals.remove(own, err) }()

@@ -131,6 +131,11 @@ func (l *lostLog) listOperations(v *view) (operations []operation) {
 			operations = append(operations, operation{Kind: putObject, Object: object})
 		}
 	}
+	for key, failed := range lost.LostWrites {
+		if known := v.LostWrites[key]; (known == nil || known.ArrivedAt < failed.ArrivedAt) && failed.Position > max(v.committed.Position, v.DiscardedAt) {
+			operations = append(operations, operation{Kind: recordLostWrite, Object: failed})
+		}
+	}
 	return operations
 }
 

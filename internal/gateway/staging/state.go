@@ -30,6 +30,8 @@ type Object struct {
 	// VideoOrder and VideoVersion of a deletion are those of its view, so that an undelete or a rollback can undo it. VideoOrder is 0 only from v0.8.0.
 	VideoOrder   uint64        `cbor:"11,keyasint,omitempty"`
 	VideoVersion video.Version `cbor:"12,keyasint,omitzero"`
+	// ArrivedAt is the time of the request, for an object from ffmpeg and for a lost write.
+	ArrivedAt position `cbor:"13,keyasint,omitempty"`
 }
 
 // extent is a range of the source of a pack, or of the video.
@@ -98,6 +100,8 @@ type state struct {
 	OrderLimit uint64 `cbor:",omitempty"`
 	// CompletedUploads has the times of those within completionRetention of the last, whose objects may have been overwritten.
 	CompletedUploads map[string]time.Time `cbor:",omitempty"`
+	// LostWrites has, by key, the writes that have failed without a client that saw it. Later writes may have superseded them.
+	LostWrites map[string]*Object `cbor:",omitempty"`
 }
 
 // completionRetention exceeds the time in which a completion checks its result.
@@ -108,7 +112,7 @@ func newState(start position) *state {
 }
 
 func (s *state) clone() *state {
-	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit, maps.Clone(s.CompletedUploads)}
+	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit, maps.Clone(s.CompletedUploads), maps.Clone(s.LostWrites)}
 	for id, parts := range s.Parts {
 		cloned.Parts[id] = maps.Clone(parts)
 	}
@@ -138,6 +142,7 @@ const (
 	dropSnapshot
 	// archiveSnapshot leaves the objects of a snapshot in the checkpoint of its pack, so that later ones can omit them.
 	archiveSnapshot
+	recordLostWrite
 )
 
 type operation struct {
@@ -223,6 +228,7 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 		s.DiscardedAt = s.Position
 		clear(s.Uploads)
 		clear(s.Parts)
+		clear(s.LostWrites)
 		for key, staged := range s.Staged {
 			if operation.Object == nil {
 				delete(s.Staged, key)
@@ -238,6 +244,8 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 		if index := s.findSnapshot(operation.Version); index >= 0 && !s.Snapshots[index].isArchived() {
 			s.editSnapshot(index, func(edited *snapshot) { edited.ArchivePack, edited.Objects = packVersion, nil })
 		}
+	case recordLostWrite:
+		s.recordLostWrite(object)
 	case storeCheckpoint:
 	}
 }
@@ -303,7 +311,9 @@ func (s *state) release(version video.Version) {
 	}
 	released := s.Snapshots[index]
 	s.OrderLimit = max(s.OrderLimit, released.OrderLimit)
-	maps.DeleteFunc(s.Staged, func(_ string, object *Object) bool { return object.Position <= released.Position })
+	isIncluded := func(_ string, object *Object) bool { return object.Position <= released.Position }
+	maps.DeleteFunc(s.Staged, isIncluded)
+	maps.DeleteFunc(s.LostWrites, isIncluded)
 	for _, object := range released.Objects {
 		s.removeUpload(object.UploadID)
 	}

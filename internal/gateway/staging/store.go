@@ -49,6 +49,11 @@ type Config struct {
 	CheckReady func(context.Context) error
 	// CheckWritable fails on a standby site.
 	CheckWritable func(context.Context) error
+	// WaitForRequests waits until the endpoint has begun each write under a pathPrefix that was sent to it.
+	// SettlePeerWrites calls SettleWrites on the other gateways.
+	WaitForRequests, SettlePeerWrites func(ctx context.Context, pathPrefix string) error
+	// IntentDirectory belongs to this gateway. It is created when needed.
+	IntentDirectory string
 	// Pauses tells how long a commit may have waited in a paused process.
 	Pauses *pause.Clock
 	// MemoryBytes bounds the packs being written, and once more the cached logs. Packs have memory of their own, because a commit writes one during its upload.
@@ -65,6 +70,7 @@ type Store struct {
 	// bucketWriteSlot keeps this gateway's conditional writes of buckets from conflicting.
 	bucketWriteSlot *semaphore.Weighted
 	arrivals        arrivals
+	plainWrites     arrivals
 	usage           atomic.Pointer[usage]
 	packCount       prometheus.Counter
 	// recentBuckets has a recentBucket for each name.
@@ -75,6 +81,8 @@ type Store struct {
 	queues      map[queueKey]*writeQueue
 	commits     map[string]chan struct{}
 	compactions map[string]*time.Timer
+	// unloggedLosses has the failed unattended writes by the path of their intent.
+	unloggedLosses map[string]writeIntent
 }
 
 // New returns a store whose background work ends with ctx.
@@ -92,7 +100,12 @@ func New(ctx context.Context, config Config) *Store {
 		}),
 		packCount: factory.NewCounter(prometheus.CounterOpts{Name: "staged_packs_total", Help: "Batches of S3 writes that this gateway has stored."}),
 		queues:    map[queueKey]*writeQueue{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},
+		unloggedLosses: map[string]writeIntent{},
 	}
+	if err := s.loadIntents(); err != nil {
+		config.Videos.Logger.Warn("the writes of encoders that the last process has lost are unknown", "error", err)
+	}
+	go s.runLossLogging(ctx)
 	s.usage.Store(&usage{})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staged_bytes", Help: "Bytes of the cluster's uncommitted S3 objects; 0 without --s3-listen."}, func() float64 {
 		return float64(s.usage.Load().totalBytes)

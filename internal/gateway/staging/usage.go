@@ -125,6 +125,7 @@ func (s *Store) scanUncompactedPacks(ctx context.Context, prefix string, visit f
 
 func (v *view) describeStaged(d directory) api.StagedPrefix {
 	objects, uploads := v.listChanges(), v.listUploads()
+	objects = append(objects, v.listLostWrites()...)
 	described := api.StagedPrefix{Prefix: d.root, VideoID: d.videoID, ChangeCount: len(objects), UploadCount: len(uploads)}
 	for _, upload := range uploads {
 		objects = slices.AppendSeq(append(objects, upload), maps.Values(v.Parts[upload.UploadID]))

@@ -1,0 +1,82 @@
+package staging
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/manifest"
+)
+
+// recordLostWrite keeps the loss of each key that has arrived last.
+func (s *state) recordLostWrite(lost *Object) {
+	if s.LostWrites == nil {
+		s.LostWrites = map[string]*Object{}
+	}
+	if previous := s.LostWrites[lost.Key]; previous == nil || previous.ArrivedAt < lost.ArrivedAt {
+		s.LostWrites[lost.Key] = lost
+	}
+}
+
+// supersedes reports whether o, an object or a deletion, was written after lost. A retry may be logged before the loss, and an
+// earlier playlist of ffmpeg after it.
+func (o *Object) supersedes(lost *Object) bool {
+	if o.ArrivedAt > 0 {
+		return o.ArrivedAt > lost.ArrivedAt
+	}
+	return cmp.Or(o.Position, position(o.ModifiedAt.UnixNano())) > min(lost.ArrivedAt, lost.Position)
+}
+
+// findLostWrite returns nil unless the last write of key is lost.
+func (v *view) findLostWrite(key string) *Object {
+	lost := v.LostWrites[key]
+	if lost == nil || lost.ArrivedAt < v.DiscardedAt || lost.IsDeleted && v.findObject(key) == nil {
+		return nil
+	} else if last := cmp.Or(v.Staged[key], v.committed.findObject(key)); last != nil && last.supersedes(lost) {
+		return nil
+	}
+	return lost
+}
+
+// listLostWrites sorts by key.
+func (v *view) listLostWrites() (losses []*Object) {
+	for key := range v.LostWrites {
+		if lost := v.findLostWrite(key); lost != nil {
+			losses = append(losses, lost)
+		}
+	}
+	slices.SortFunc(losses, func(x, y *Object) int { return strings.Compare(x.Key, y.Key) })
+	return losses
+}
+
+func newLostWriteProblem(d directory, losses []*Object) error {
+	return api.NewProblem(http.StatusConflict, "the write of %q failed after its client had left (failed writes under %q: %d): repeat each of them, or discard the prefix",
+		losses[0].Key, d.root, len(losses))
+}
+
+// checkRenditions refuses a rendition of which ffmpeg has replaced only some files. It writes all, so the others have reached no gateway that still runs.
+func (p *commitPlan) checkRenditions(d directory, stored *manifest.Manifest, entryKeys []string) error {
+	if stored.Format != manifest.FormatPackage {
+		return nil
+	}
+	// The entry of several playlists is the multivariant one, which belongs to no rendition.
+	hasMultivariant := len(stored.ListPackagedPlaylists()) > len(entryKeys)
+	encodedKeys, committedKeys := map[int]string{}, map[int]string{}
+	for _, file := range stored.Package.Files {
+		object := p.next.findObject(d.root + file.Path)
+		switch {
+		case object == nil || file.Kind == manifest.KindOther || file.Path == stored.Package.MPDPath || hasMultivariant && slices.Contains(entryKeys, object.Key):
+			continue
+		case object.Position == 0:
+			committedKeys[file.Rendition] = object.Key
+		case object.ArrivedAt > 0:
+			encodedKeys[file.Rendition] = object.Key
+		}
+		if encoded, committed := encodedKeys[file.Rendition], committedKeys[file.Rendition]; encoded != "" && committed != "" {
+			return api.NewProblem(http.StatusConflict, "ffmpeg has replaced %q, but %q of the same rendition is still that of the last commit: encode again, write that key again, or discard the prefix", encoded, committed)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package s3_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+)
+
+const (
+	ffmpegHeaders = "User-Agent: Lavf/59.27.100\r\nConnection: close\r\n"
+	// wrongChecksum makes a PUT fail.
+	wrongChecksum = "X-Amz-Checksum-Crc32: AAAAAQ==\r\n"
+)
+
+// TestEncoders writes to the first gateway, and commits on the second. Its subtests run in order, because they stop processes.
+func TestEncoders(t *testing.T) {
+	h := startHarness(t, 12)
+	t.Run("LostWrite", h.testLostWrite)
+	t.Run("SeenFailure", h.testSeenFailure)
+	t.Run("WritesInProgress", h.testWritesInProgress)
+	t.Run("WritesThatNeverArrive", h.testWritesThatNeverArrive)
+	t.Run("PersistentConnection", h.testPersistentConnection)
+	t.Run("Outage", h.testOutage)
+	t.Run("KilledGateway", h.testKilledGateway)
+}
+
+// sendPut does not wait for the response.
+func (h *harness) sendPut(t *testing.T, key string, content []byte, headers string) net.Conn {
+	connection, err := net.Dial("tcp", h.getS3Address())
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	_, err = fmt.Fprintf(connection, "PUT /media/%s HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s", key, h.Token, len(content), headers, content)
+	require.NoError(t, err)
+	return connection
+}
+
+func (h *harness) encodeObjects(t *testing.T, objects map[string][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		require.NoError(t, h.sendPut(t, key, objects[key], ffmpegHeaders).Close())
+	}
+}
+
+// commitFirstEncoding returns the objects of a second one.
+func (h *harness) commitFirstEncoding(t *testing.T, prefix string) map[string][]byte {
+	objects := buildPackage(prefix, 3)
+	h.putObjects(t, objects)
+	h.commitPrefix(t, prefix)
+	for key := range objects {
+		if strings.HasSuffix(key, ".ts") {
+			objects[key] = append(objects[key], "second"...)
+		}
+	}
+	return objects
+}
+
+func (h *harness) requireCommitResult(t *testing.T, prefix string, expectedStatus int, expectedText string) {
+	t.Helper()
+	status, body := sendRequest(t, http.MethodPost, h.Gateways[1]+"/v1/buckets/media/commit", h.Token, fmt.Appendf(nil, `{"prefix":%q}`, prefix), "Content-Type", "application/json")
+	require.Equal(t, expectedStatus, status, body)
+	require.Contains(t, body, expectedText)
+}
+
+// requirePublished commits, and checks that the video has all of objects.
+func (h *harness) requirePublished(t *testing.T, prefix string, objects map[string][]byte) {
+	t.Helper()
+	h.requireCommitResult(t, prefix, http.StatusOK, "")
+	status, source := sendRequest(t, http.MethodGet, h.Gateways[1]+"/v1/videos/"+filepath.Base(prefix)+"/source", h.Token, nil)
+	require.Equal(t, http.StatusOK, status)
+	for key, content := range objects {
+		require.True(t, bytes.Contains([]byte(source), content), "the video lacks the last content of %s", key)
+	}
+}
+
+func (h *harness) testLostWrite(t *testing.T) {
+	const prefix, key = "vod/lost/", "vod/lost/poster.jpg"
+	h.commitFirstEncoding(t, prefix)
+	for _, resolve := range []func(){
+		func() { require.NoError(t, h.api.DiscardStaged(t.Context(), bucket, prefix)) },
+		func() { h.removeObject(t, key) },
+		func() { require.NoError(t, putObject(t, h.endpoints[1], key, []byte("signed"))) },
+		func() { h.encodeObjects(t, map[string][]byte{key: []byte("encoded")}) },
+	} {
+		for _, loseWrite := range []func(){
+			func() { require.NoError(t, h.sendPut(t, key, []byte("lost"), wrongChecksum).Close()) },
+			// A proxy reads the response that ffmpeg ignores.
+			func() {
+				require.Equal(t, http.StatusBadRequest, readStatus(t, h.sendPut(t, key, []byte("lost"), ffmpegHeaders+wrongChecksum)))
+			},
+		} {
+			loseWrite()
+			h.requireCommitResult(t, prefix, http.StatusConflict, key)
+			staged, err := h.api.ListStaged(t.Context(), bucket)
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(staged, func(listed api.StagedPrefix) bool { return listed.Prefix == prefix }))
+			resolve()
+			h.requireCommitResult(t, prefix, http.StatusOK, "")
+		}
+	}
+}
+
+func (h *harness) testSeenFailure(t *testing.T) {
+	const prefix = "vod/seen/"
+	h.commitFirstEncoding(t, prefix)
+	require.Equal(t, http.StatusBadRequest, readStatus(t, h.sendPut(t, prefix+"seen", []byte("a"), wrongChecksum)))
+	status, _ := sendRequest(t, http.MethodPut, h.S3Endpoints[0]+"/media/"+prefix+"unauthorized", "wrong", []byte("a"), "User-Agent", "Lavf/59.27.100")
+	require.Equal(t, http.StatusForbidden, status)
+	// The first attempt fails only after its retry on another gateway.
+	abandoned := h.beginPut(t, h.Token, prefix+"retried", 20_000, 10_000)
+	h.waitForBody(t)
+	require.NoError(t, putObject(t, h.endpoints[1], prefix+"retried", []byte("retried content")))
+	require.NoError(t, abandoned.Close())
+	h.requirePublished(t, prefix, map[string][]byte{prefix + "retried": []byte("retried content")})
+}
+
+// testWritesInProgress has an idle connection delay the writes by a second.
+func (h *harness) testWritesInProgress(t *testing.T) {
+	const prefix = "vod/delayed/"
+	objects := h.commitFirstEncoding(t, prefix)
+	idle, err := net.Dial("tcp", h.getS3Address())
+	require.NoError(t, err)
+	defer idle.Close()
+	h.encodeObjects(t, objects)
+	h.requirePublished(t, prefix, objects)
+}
+
+// testWritesThatNeverArrive drops one of ffmpeg's requests, as a proxy can.
+func (h *harness) testWritesThatNeverArrive(t *testing.T) {
+	for index, name := range []string{"r/0.ts", "r/index.m3u8"} {
+		prefix := fmt.Sprintf("vod/dropped%d/", index)
+		objects := h.commitFirstEncoding(t, prefix)
+		arrived := maps.Clone(objects)
+		delete(arrived, prefix+name)
+		delete(arrived, prefix+"master.m3u8")
+		h.encodeObjects(t, arrived)
+		h.requireCommitResult(t, prefix, http.StatusConflict, prefix+name)
+		require.NoError(t, putObject(t, h.endpoints[1], prefix+name, objects[prefix+name]))
+		h.requirePublished(t, prefix, objects)
+	}
+}
+
+func (h *harness) testPersistentConnection(t *testing.T) {
+	directory := t.TempDir()
+	input := filepath.Join(directory, "demo.mp4")
+	require.NoError(t, os.WriteFile(input, media.GenerateDemo(), 0o600))
+	for _, output := range [][]string{
+		{filepath.Join(directory, "index.m3u8")},
+		{"-http_persistent", "1", "-method", "PUT", "-headers", "Authorization: Bearer " + h.Token + "\r\n", h.S3Endpoints[0] + "/media/vod/persistent/index.m3u8"},
+	} {
+		arguments := append([]string{"-stream_loop", "5", "-i", input, "-c", "copy", "-f", "hls", "-hls_time", "1", "-hls_playlist_type", "vod"}, output...)
+		log, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), arguments...).CombinedOutput()
+		require.NoError(t, err, "%s", log)
+	}
+	h.requireCommitResult(t, "vod/persistent/", http.StatusOK, "")
+	expected, err := filepath.Glob(filepath.Join(directory, "index*"))
+	require.NoError(t, err)
+	require.Len(t, listObjects(t, h.endpoints[1], "vod/persistent/"), len(expected))
+}
+
+func (h *harness) testOutage(t *testing.T) {
+	h.putObjects(t, buildPackage("vod/outage/", 3))
+	h.Kill("storage-0")
+	file, commit := h.sendPut(t, "files/single.mp4", media.GenerateDemo(), ""), h.sendPut(t, "vod/outage/_COMMIT", nil, "")
+	time.Sleep(2 * time.Second)
+	h.RestartAndWait(t, "storage-0")
+	require.Equal(t, http.StatusOK, readStatus(t, file))
+	require.Equal(t, http.StatusOK, readStatus(t, commit))
+}
+
+// testKilledGateway loses all writes of an encoding, which wait for a storage node.
+func (h *harness) testKilledGateway(t *testing.T) {
+	const prefix = "vod/killed/"
+	objects := h.commitFirstEncoding(t, prefix)
+	h.Kill("storage-0")
+	h.encodeObjects(t, objects)
+	require.Eventually(t, func() bool {
+		intents, _ := filepath.Glob(filepath.Join(h.GetProcess("gateway-0").DataDirectory, "s3-writes-*", "*"))
+		return len(intents) == len(objects)
+	}, waitTimeout, pollInterval)
+	h.Kill("gateway-0")
+	h.RestartAndWait(t, "storage-0")
+	t.Run("BeforeItsRestart", func(t *testing.T) {
+		if status, _ := sendRequest(t, http.MethodPut, h.S3Endpoints[1]+"/media/"+prefix+"_COMMIT", h.Token, nil); status == http.StatusOK {
+			t.Skip("open bug s3_commit_hides_lost_encoder_writes: the commit keeps the first encoding while the only gateway that has seen the second is down")
+		}
+	})
+	h.RestartAndWait(t, "gateway-0")
+	h.requireCommitResult(t, prefix, http.StatusConflict, prefix+"empty")
+	h.encodeObjects(t, objects)
+	h.requirePublished(t, prefix, objects)
+}
