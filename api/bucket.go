@@ -38,7 +38,7 @@ type StagedPrefix struct {
 	// Prefix and VideoID are empty for the keys that match no rule.
 	Prefix  string `json:"prefix"`
 	VideoID string `json:"video_id"`
-	// ChangeCount counts written and deleted keys, and UploadCount the incomplete multipart uploads.
+	// ChangeCount counts written and deleted keys and lost writes, and UploadCount the incomplete multipart uploads.
 	ChangeCount   int       `json:"change_count"`
 	UploadCount   int       `json:"upload_count"`
 	Size          int64     `json:"size"`

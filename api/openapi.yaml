@@ -164,7 +164,7 @@ paths:
     post:
       operationId: commitPrefix
       summary: Make the objects under a prefix the current version of their video; idempotent
-      description: 409 if another bucket or prefix has committed the current version, or if the video or a playlist is deleted meanwhile. An idempotency key applies to one prefix.
+      description: 409 if another bucket or prefix has committed the current version, if the video or a playlist is deleted meanwhile, or if a write of an encoder is lost. An idempotency key applies to one prefix.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
@@ -1221,7 +1221,7 @@ components:
             properties:
               prefix: {type: string, description: Empty for the keys that match no rule.}
               video_id: {type: string}
-              change_count: {type: integer, description: Written and deleted keys.}
+              change_count: {type: integer, description: "Written and deleted keys, and lost writes of encoders."}
               upload_count: {type: integer, description: Incomplete multipart uploads.}
               size: {type: integer, format: int64}
               last_written_at: {type: string, format: date-time}
