@@ -125,7 +125,7 @@ type catalogAdoptCommand struct {
 
 func (c *catalogAdoptCommand) Run(ctx context.Context) error {
 	return c.changeVersions(ctx, func(store *catalog.Catalog, identity *credentials.Credentials, list *recovery.AmbiguousList) error {
-		adopter, err := recovery.NewAdopter(ctx, store, identity)
+		adopter, err := recovery.NewAdopter(ctx, store, identity, list.Versions)
 		if err != nil {
 			return err
 		}

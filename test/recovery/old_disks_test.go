@@ -116,9 +116,9 @@ func (s *oldDiskSchedule) writeVideos(count int) {
 }
 
 // copyDisksDuringMoves returns the old disks of names, each from another moment of a drain that is complete afterwards.
-func (s *oldDiskSchedule) copyDisksDuringMoves(names []string) (paths map[string]string) {
+func (s *oldDiskSchedule) copyDisksDuringMoves(names []string) (paths map[string]string, drained []string) {
 	ctx, storageNames := s.t.Context(), s.shuffleNames(s.ListNames(cluster.RoleStorage))
-	drained := storageNames[:2]
+	drained = storageNames[:2]
 	setInjections := func(injection api.Injection) {
 		for _, name := range storageNames[2:] {
 			require.NoError(s.t, s.client.SetInjection(ctx, name, injection))
@@ -136,16 +136,20 @@ func (s *oldDiskSchedule) copyDisksDuringMoves(names []string) (paths map[string
 	}
 	setInjections(api.Injection{})
 	s.drainNodes(drained...)
-	for _, name := range drained {
-		require.NoError(s.t, s.client.UndrainNode(ctx, name))
+	s.undrainNodes(drained)
+	return paths, drained
+}
+
+func (s *oldDiskSchedule) undrainNodes(names []string) {
+	for _, name := range names {
+		require.NoError(s.t, s.client.UndrainNode(s.t.Context(), name))
 	}
-	return paths
 }
 
 func (s *oldDiskSchedule) runRound(oldCount int) {
 	members := s.shuffleNames(s.ListNames(cluster.RoleMetadata))
 	oldNames, restarted := members[:oldCount], members[:oldCount+s.choices.IntN(len(members)-oldCount+1)]
-	paths := s.copyDisksDuringMoves(oldNames)
+	paths, drained := s.copyDisksDuringMoves(oldNames)
 	s.writeVideos(1 + s.choices.IntN(3))
 	s.t.Logf("%v restart, %v on old disks", restarted, oldNames)
 	defer s.checkLookups(s.ids)()
@@ -172,6 +176,7 @@ func (s *oldDiskSchedule) runRound(oldCount int) {
 		}
 	}
 	s.waitUntilRecovered(0)
+	s.undrainNodes(drained) // A recovery from the old disks has resumed their drains.
 }
 
 // The members' disks are copied at random moments, and returned in random subsets and orders. No lookup may be wrong, no

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -28,10 +31,12 @@ const (
 type Adopter struct {
 	catalog *catalog.Catalog
 	reader  *fetch.Reader
+	// evidence has the markers of the selected versions.
+	evidence evidenceSet
 }
 
-// NewAdopter returns an Adopter that uses the registered storage nodes. store needs a marker writer. The caller must close the Adopter.
-func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials) (*Adopter, error) {
+// NewAdopter returns an Adopter of versions that uses the registered storage nodes. store needs a marker writer. The caller must close the Adopter.
+func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials, versions []*AmbiguousVersion) (*Adopter, error) {
 	if site, err := store.GetSite(ctx); err != nil {
 		return nil, err
 	} else if site.IsStandby {
@@ -42,17 +47,32 @@ func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentia
 	if err := errors.Join(nodesErr, policyErr); err != nil {
 		return nil, err
 	}
+	evidence, err := readAvailableEvidence(ctx, control.NewHTTPClient(identity.NewTLSConfig()), registered, versions)
+	if err != nil {
+		return nil, err
+	}
 	reader := fetch.NewReader(fetch.Config{Credentials: identity, Policy: fullPolicy, Lazy: true})
 	reader.SetNodes(registered)
-	return &Adopter{store, reader}, nil
+	return &Adopter{store, reader, evidence}, nil
+}
+
+// readAvailableEvidence omits the nodes that do not answer, of which ListAmbiguousVersions has warned.
+func readAvailableEvidence(ctx context.Context, client *http.Client, registered []cluster.Node, versions []*AmbiguousVersion) (evidenceSet, error) {
+	if len(versions) == 0 {
+		return nil, nil
+	}
+	pass, _ := surveyNodes(ctx, client, registered, registered)
+	pass.coverage.discardedLogs = nil // A period restricts, whether or not a rebuild has read it.
+	listed, _ := pass.readMarkers(ctx, listVideoIDs(versions))
+	return listed.mergeMarkers()
 }
 
 // Close releases the connections.
 func (a *Adopter) Close() { a.reader.Close() }
 
 // AdoptVersions verifies the content of each version and records it. A version becomes current if
-// its files are newer than the current version, and is otherwise retained. Its files do not have its period,
-// so it is withdrawn unless it inherits the availability of a current version. It returns one result for each.
+// its files are newer than the current version, and is otherwise retained. It keeps the period of its upload. The
+// marker of that may be missing, so a version that inherits no availability from a current one is withdrawn. It returns one result for each.
 func (a *Adopter) AdoptVersions(ctx context.Context, versions []*AmbiguousVersion) []error {
 	results, records, references := make([]error, len(versions)), make([]*video.Record, len(versions)), make([]video.Reference, len(versions))
 	var group errgroup.Group
@@ -90,7 +110,9 @@ func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*
 	}
 	placement, priority := version.newPlacement(version.wholeCopies), fetch.Priority{Background: true}
 	record := placement.Record
-	record.Availability.IsWithdrawn = true
+	if record.Availability.IsWithdrawn = true; a.evidence[version.ID] != nil {
+		record.Availability.Period = a.evidence[version.ID].requestedPeriods[version.Version]
+	}
 	manifestContext, cancel := context.WithTimeout(ctx, objectReadTimeout)
 	defer cancel()
 	layout, err := a.reader.ReadManifest(manifestContext, placement, priority)

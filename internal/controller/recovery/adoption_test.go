@@ -168,7 +168,7 @@ func TestStandbyAdoptsNothing(t *testing.T) {
 			return nil
 		})
 		require.NoError(f, err)
-		_, err = NewAdopter(f.Context(), f.catalog, nil)
+		_, err = NewAdopter(f.Context(), f.catalog, nil, nil)
 		require.ErrorContains(f, err, "standby")
 	})
 }

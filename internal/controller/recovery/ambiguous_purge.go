@@ -83,12 +83,15 @@ func (p *rebuildPass) newReadOnlyPlanner(ctx context.Context, now time.Time) *vi
 	}
 }
 
-func (p *rebuildPass) readEvidence(ctx context.Context, versions []*AmbiguousVersion) (evidenceSet, error) {
-	var ids []string
+func listVideoIDs(versions []*AmbiguousVersion) (ids []string) {
 	for _, version := range versions {
 		ids = append(ids, version.ID)
 	}
-	selected, err := p.readMarkers(ctx, ids)
+	return ids
+}
+
+func (p *rebuildPass) readEvidence(ctx context.Context, versions []*AmbiguousVersion) (evidenceSet, error) {
+	selected, err := p.readMarkers(ctx, listVideoIDs(versions))
 	if err != nil {
 		return nil, err
 	}

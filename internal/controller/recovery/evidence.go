@@ -30,7 +30,9 @@ type videoEvidence struct {
 	denyList  *video.DenyList
 	// usedRequests has the latest video.UsedRequest of each ID. Their markers do not count for hasMarkers.
 	usedRequests map[video.Version]video.UsedRequest
-	hasMarkers   bool
+	// requestedPeriods, whose markers do not count either, are those of uploads that may have failed.
+	requestedPeriods map[video.Version]video.Period
+	hasMarkers       bool
 	// unmarkedVersions, which the videoPlanner sets, stay in the catalog although no marker has their record.
 	unmarkedVersions []*catalog.VersionState
 	// raisedDeletion, which it sets too, is the marker of a takedown that has removed a version of a higher order than its own.
@@ -92,6 +94,10 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 		if marker.HasOnlyRequest() {
 			return
 		}
+	}
+	if requested := marker.RequestedPeriod; requested != nil {
+		setEntry(&evidence.requestedPeriods, requested.Version, requested.Period)
+		return
 	}
 	evidence.hasMarkers = true
 	if version := marker.Key.Version; version != (video.Version{}) {

@@ -211,8 +211,8 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 			if merged.patternChange != nil {
 				write.Patterns = merged.patternChange.Patterns
 			}
-			if current != nil && write.IsCurrent { // A change of the availability may have raised the current order.
-				write.record.Generation = max(write.record.Generation, current.GetCommitOrder()+1)
+			if current != nil && write.IsCurrent { // The lost restrictions have been applied, which may have raised the current order.
+				write.record.Generation, write.record.Availability = max(write.record.Generation, current.GetCommitOrder()+1), current.Availability
 			} else if current != nil && !write.IsTrashed {
 				write.record.Generation = max(write.record.Generation, getRaisedOrder(merged, versions, current.FirstCreatedAt))
 			}

@@ -59,6 +59,15 @@ type Marker struct {
 	ReservingHistory uint64 `cbor:"32,keyasint,omitempty"`
 	// TakedownActor, with TakedownAfter and IsTrash, is that of the delete.
 	TakedownActor *Actor `cbor:"33,keyasint,omitempty"`
+	// RequestedPeriod precedes the commit of an upload with a period. Such a marker describes no write, and only an adoption reads it.
+	RequestedPeriod *RequestedPeriod `cbor:"34,keyasint,omitempty"`
+}
+
+// RequestedPeriod has the bounds that an upload names.
+type RequestedPeriod struct {
+	_       struct{} `cbor:",toarray"`
+	Version Version
+	Period  Period
 }
 
 // UsedRequest identifies a request whose further attempts must have no effect.

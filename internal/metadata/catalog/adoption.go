@@ -53,6 +53,13 @@ func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.
 	return isUnknown, nil
 }
 
+// MarkRequestedPeriod lets an adoption keep the period of an upload whose commit is lost or never happens.
+func (c *Catalog) MarkRequestedPeriod(ctx context.Context, reference video.Reference, period video.Period) error {
+	marker := videostate.NewMarker(video.Reference{ID: reference.ID})
+	marker.RequestedPeriod = &video.RequestedPeriod{Version: reference.Version, Period: period}
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: reference.ID, Markers: []video.Marker{marker}})
+}
+
 // AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
 // becomes current if it was created after the current version and the last delete, and is otherwise retained.
 func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {

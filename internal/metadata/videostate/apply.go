@@ -151,9 +151,7 @@ func (a Adopt) apply(t *transition) error {
 		return nil
 	}
 	if t.orderCreation(&record); current != nil {
-		if record.LinkGaps = current.LinkGaps; !current.Availability.IsZero() {
-			record.Availability = current.Availability
-		}
+		record.LinkGaps, record.Availability = current.LinkGaps, record.Availability.Intersect(current.Availability)
 	} else if first := a.Record.FirstCreatedAt; first.IsZero() && t.TrashOrder == 0 || schema.EncodeTime(first) > t.GetLastOrder() {
 		record.FirstCreatedAt = first // The version may have playback paths with an earlier time.
 	}

@@ -22,8 +22,8 @@ func (a Recover) apply(t *transition) error {
 		a.addToTrash(t)
 		return nil
 	}
-	if a.Record.Availability = a.Record.Availability.Intersect(t.GetAvailability(t.Now)); t.Current != nil {
-		a.Record.Availability = t.Current.Availability
+	if a.Record.Availability = a.Record.Availability.Intersect(t.GetAvailability(t.Now)); t.Current != nil { // No upload withdraws a video.
+		a.Record.Availability.IsWithdrawn = t.Current.Availability.IsWithdrawn
 	}
 	return a.Adopt.apply(t)
 }
