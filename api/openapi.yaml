@@ -624,6 +624,8 @@ paths:
     get:
       operationId: getSettings
       summary: Get what is needed, besides the source, to store the current version again
+      parameters:
+        - {name: if_readable, in: query, description: "Reads a part of the video first, and gets 409 if it has too few fragments.", schema: {type: boolean}}
       responses:
         "200":
           description: The settings at one moment.
@@ -1373,8 +1375,8 @@ components:
       required: [id, directory, entries, files]
       properties:
         id: {type: string}
-        directory: {type: string, description: A URL that ends with a slash. The other names are relative to it.}
-        entries: {type: array, items: {type: string}, description: The entry playlists and MPDs without their extensions.}
+        directory: {type: string, description: "A URL that ends with a slash. The other names are relative to it. For one object, it is that object's URL with a slash, and the file is a dot."}
+        entries: {type: array, items: {type: string}, description: "The entry playlists and MPDs without their extensions, the S3 server's URL, and renamed://PREFIX for an edited ID."}
         files: {type: array, items: {type: string}, description: Playlists and media files. A series of segments has an asterisk in place of their number.}
     OriginList:
       type: object
