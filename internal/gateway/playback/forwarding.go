@@ -14,7 +14,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -92,9 +91,9 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	}
 	version := s.Versions.FindOpen(claims.Version)
 	if version == nil { // The owner may have missed a removal that has closed the version here.
-		if err := s.Versions.Takedowns.CheckMarkers(claims.Reference, takedown.UnknownCommitOrder); errors.Is(err, catalog.ErrTooFewMarkers) {
-			return true, nil // A lookup decides about a pending removal.
-		} else if err != nil {
+		if s.Versions.Takedowns.CheckRemovals(claims.Reference) != nil {
+			return true, nil // A lookup decides about a pending removal, and finds a mirror's later copy.
+		} else if err := s.Versions.Takedowns.CheckMarkers(claims.Reference, takedown.UnknownCommitOrder); err != nil {
 			return false, err
 		} else if s.Versions.Takedowns.CheckMarkers(claims.Reference, 0) != nil {
 			return true, nil // The video has been in the trash or restricted, and a lookup tells whether it still is.

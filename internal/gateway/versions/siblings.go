@@ -13,6 +13,9 @@ import (
 // maxSiblingCount bounds the versions of another site whose local copy a Table remembers.
 const maxSiblingCount = 1 << 17
 
+// laterCopyTimeout exceeds the interval of the polls for removals.
+const laterCopyTimeout = 2 * time.Second
+
 var errSibling = errors.New("the version is stored under another name")
 
 // openUnopened is OpenReference for a version that is not open under the name of reference. If another site has signed
@@ -42,6 +45,22 @@ func (t *Table) openUnopened(ctx context.Context, reference video.Reference, now
 		t.siblings.Remove(reference.Version)
 	}
 	return version, err
+}
+
+// findLaterCopy returns the sibling that a mirror has stored since the removal of reference, or nil. The removal stands without a prompt answer.
+func (t *Table) findLaterCopy(ctx context.Context, reference video.Reference) *video.Placement {
+	if !t.Takedowns.IsCurrent(reference.ID, laterCopyTimeout) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, laterCopyTimeout)
+	defer cancel()
+	t.CatalogLookups.Inc()
+	placement, err := t.catalog.GetVersion(ctx, reference)
+	if err != nil || placement.Version == reference.Version {
+		return nil
+	}
+	t.recordSibling(reference.Version, placement)
+	return placement
 }
 
 // recordSibling takes the result of a lookup of signed. No chain of entries forms a cycle, because the newest one ends it.

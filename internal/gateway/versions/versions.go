@@ -215,7 +215,7 @@ func (t *Table) loadShared(ctx context.Context, reference video.Reference, looku
 		}
 		return version, err
 	}))
-	if errors.Is(err, kv.ErrNotFound) { // Track may still know the removal as pending.
+	if errors.Is(err, kv.ErrNotFound) || errors.Is(err, errSibling) { // Track may still know the removal as pending.
 		return nil, err
 	} else if err := t.Takedowns.Track(reference, lookupStartedAt); err != nil {
 		return nil, err
@@ -243,6 +243,9 @@ func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*
 	// A removal that was pending at the last poll may have been published since.
 	removalErr := t.Takedowns.CheckRemovals(reference)
 	if errors.Is(removalErr, kv.ErrNotFound) {
+		if placement := t.findLaterCopy(ctx, reference); placement != nil {
+			return placement, nil
+		}
 		return nil, removalErr
 	}
 	t.CatalogLookups.Inc()
