@@ -28,6 +28,8 @@ const (
 	// defaultPendingCount bounds the transfers of the log, those of a comparison, and the videos whose settings have failed.
 	defaultPendingCount = 1000
 	maxListedIDs        = 1000
+	// maxFailureBytes bounds the reasons in a checkpoint, which JSON can expand sixfold, and a gateway accepts up to 1 MiB.
+	maxFailureBytes = 48 << 10
 )
 
 var errFinished = errors.New("the target has caught up")
@@ -142,7 +144,20 @@ func (s *session) run(ctx context.Context) (failureCount int, err error) {
 	if errors.Is(err, errFinished) {
 		err = errors.Join(s.Target.PutMirrorProgress(ctx, final), s.Source.PutMirrorProgress(ctx, final))
 	}
-	return len(final.Failures), err
+	return s.countFailures(), err
+}
+
+// countFailures counts those too that a checkpoint has no room for.
+func (s *session) countFailures() int {
+	hasFailed := map[string]bool{}
+	for id, pending := range s.transfers {
+		hasFailed[id] = pending.reason != ""
+	}
+	for id, last := range s.unapplied {
+		hasFailed[id] = hasFailed[id] || last.reason != ""
+	}
+	maps.DeleteFunc(hasFailed, func(_ string, hasFailed bool) bool { return !hasFailed })
+	return len(hasFailed)
 }
 
 // repeatStep calls step until the session ends, and waits for interval unless it has more work.
@@ -441,6 +456,12 @@ func (s *session) copyProgress() *api.MirrorProgress {
 	for id, last := range s.unapplied {
 		if last.reason != "" {
 			progress.Failures[id] = last.reason
+		}
+	}
+	byteCount := 0
+	for _, id := range slices.Sorted(maps.Keys(progress.Failures)) {
+		if byteCount += len(id) + len(progress.Failures[id]); byteCount > maxFailureBytes {
+			delete(progress.Failures, id)
 		}
 	}
 	slices.Sort(progress.Pending)

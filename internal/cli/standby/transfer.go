@@ -232,7 +232,7 @@ func (s *session) recordResult(ctx context.Context, applied *appliedSnapshot, ea
 	case applied.result.MissingVersion == "":
 	case selected >= laneCount:
 		return true, nil
-	case selected == laneLog && s.transferCounts[laneLog] >= s.maxPendingCount:
+	case selected == laneLog && (s.transferCounts[laneLog] >= s.maxPendingCount || len(s.transfers) >= 3*s.maxPendingCount): // A restart moves all to laneBulk.
 		s.omissionCount++
 		return false, nil
 	default:

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 var historyCount = flag.Int("histories", 100, "the number of seeded histories of one video")
@@ -70,8 +72,18 @@ func (s *simulation) storeCheckpoint(hasCaughtUp bool) {
 	require.NoError(s, errors.Join(s.standby.local.PutMirrorProgress(s.Context(), progress), s.primary.local.PutMirrorProgress(s.Context(), progress)))
 }
 
+// repeatMerge requires that it changes nothing, even after its guard has expired.
+func (s *simulation) repeatMerge() {
+	id, store := s.ids[0], s.primary.catalog
+	expected := []any{s.describeVideo(s.primary, id), s.describeVersions(s.primary, id)}
+	_, err := store.Shards[store.GetShardIndex(id)].Txn(s.Context()).Then(clientv3.OpDelete(schema.FormatVersionKey(schema.UploadPrefix, video.Reference{ID: id}))).Commit()
+	require.NoError(s, err)
+	s.sendSnapshot(s.standby, s.primary, true, true)
+	require.Equal(s, expected, []any{s.describeVideo(s.primary, id), s.describeVersions(s.primary, id)}, "after the repeated merge")
+}
+
 // runHistory takes steps that are separated by commas: a write of the primary, `mirror`, `mirror-settings`, `checkpoint`, `wait`,
-// `promote`, then writes after `former` or `promoted`, and `failback`. `promote-former` fences and promotes the former
+// `promote`, then writes after `former` or `promoted`, `merge-settings`, and `failback`. `promote-former` fences and promotes the former
 // primary before its merge, which exchanges the two names. It runs one step at a time, so it is deterministic.
 func (s *simulation) runHistory(history string) {
 	s.logStep("%s", history)
@@ -97,11 +109,17 @@ func (s *simulation) runHistory(history string) {
 			partition.write(s.primary, s.ids[0], kind)
 		case "promoted":
 			partition.write(s.standby, s.ids[0], kind)
+		case "merge-settings":
+			s.primary, s.standby = s.standby, s.primary
+			s.demoteSite(s.standby, api.StandbyUpdate{})
+			s.sendSnapshot(s.standby, s.primary, true, false)
+			s.primary, s.standby = s.standby, s.primary
 		case "failback":
 			partition.recordStates()
 			s.primary, s.standby = s.standby, s.primary
 			s.demoteSite(s.standby, api.StandbyUpdate{Epoch: s.primary.getSite(s.T).Epoch})
 			s.sendSnapshot(s.standby, s.primary, true, true)
+			s.repeatMerge()
 			s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
 			s.mirrorVideo(true)
 			partition.checkFailback()
@@ -132,6 +150,10 @@ func (s *simulation) generateHistory() string {
 			steps = append(steps, "promote")
 		}
 		addSteps(8, []string{"former ", "promoted "}, allWrites...)
+		if s.random.drawIndex(4) == 0 {
+			steps = append(steps, "merge-settings")
+			addSteps(3, []string{"promoted "}, "upload", "delete", "purge", "withdraw", "hide")
+		}
 		steps = append(steps, "failback")
 	}
 	return "upload, mirror, " + strings.Join(steps, ", ")
@@ -254,20 +276,21 @@ func TestResultOfAFailbackDependsOnNoClock(t *testing.T) {
 		versionCount     int
 		hasConflict      bool
 	}{
-		"unmirrored upload":               {"upload, mirror, upload, promote", "v1 IsWithdrawn:false", 2, false},
-		"rollback to an expired version":  {"upload, mirror, upload, mirror, rollback, promote, promoted expire", "v0 IsWithdrawn:false", 2, false},
-		"expiry of a rollback's target":   {"upload, mirror, upload, mirror, promote, promoted rollback, former expire", "v0 IsWithdrawn:false", 2, false},
-		"undelete before the checkpoint":  {"upload, mirror, delete, mirror, undelete, wait, checkpoint, promote", "v0 IsWithdrawn:false", 1, false},
-		"pending delete":                  {"upload, mirror, delete, wait, checkpoint, promote", "absent", 0, false},
-		"pending withdrawal":              {"upload, mirror, withdraw, wait, checkpoint, promote", "v0 IsWithdrawn:true", 1, false},
-		"pending repeated withdrawal":     {"upload, withdraw, mirror, withdraw, wait, checkpoint, promote, promoted release", "v0 IsWithdrawn:true", 1, true},
-		"release after a planned switch":  {"upload, withdraw, withdraw, mirror, promote, promoted release", "v0 IsWithdrawn:false", 1, false},
-		"undelete after a planned switch": {"upload, mirror, delete, delete, mirror, promote, promoted undelete", "v0 IsWithdrawn:false", 1, false},
-		"delete beside an overwrite":      {"upload, mirror, delete, promote, promoted upload", "v1 IsWithdrawn:false", 1, true},
-		"withdrawal of a new video":       {"upload, withdraw, promote, promoted upload", "v1 IsWithdrawn:true", 2, true},
-		"replaced before its copy":        {"upload, upload, mirror, promote, promoted rollback", "v0 IsWithdrawn:false", 2, false},
-		"purge of an uncopied version":    {"upload, upload, mirror, promote, promoted purge", "v1 IsWithdrawn:false", 1, false},
-		"rollback beside a purge":         {"upload, mirror, upload, mirror, promote, promoted purge, former rollback", "v0 IsWithdrawn:true", 2, true},
+		"unmirrored upload":                     {"upload, mirror, upload, promote", "v1 IsWithdrawn:false", 2, false},
+		"rollback to an expired version":        {"upload, mirror, upload, mirror, rollback, promote, promoted expire", "v0 IsWithdrawn:false", 2, false},
+		"expiry of a rollback's target":         {"upload, mirror, upload, mirror, promote, promoted rollback, former expire", "v0 IsWithdrawn:false", 2, false},
+		"undelete before the checkpoint":        {"upload, mirror, delete, mirror, undelete, wait, checkpoint, promote", "v0 IsWithdrawn:false", 1, false},
+		"pending delete":                        {"upload, mirror, delete, wait, checkpoint, promote", "absent", 0, false},
+		"pending withdrawal":                    {"upload, mirror, withdraw, wait, checkpoint, promote", "v0 IsWithdrawn:true", 1, false},
+		"pending repeated withdrawal":           {"upload, withdraw, mirror, withdraw, wait, checkpoint, promote, promoted release", "v0 IsWithdrawn:true", 1, true},
+		"release after a planned switch":        {"upload, withdraw, withdraw, mirror, promote, promoted release", "v0 IsWithdrawn:false", 1, false},
+		"undelete after a planned switch":       {"upload, mirror, delete, delete, mirror, promote, promoted undelete", "v0 IsWithdrawn:false", 1, false},
+		"delete beside an overwrite":            {"upload, mirror, delete, promote, promoted upload", "v1 IsWithdrawn:false", 1, true},
+		"withdrawal of a new video":             {"upload, withdraw, promote, promoted upload", "v1 IsWithdrawn:true", 2, true},
+		"replaced before its copy":              {"upload, upload, mirror, promote, promoted rollback", "v0 IsWithdrawn:false", 2, false},
+		"purge of an uncopied version":          {"upload, upload, mirror, promote, promoted purge", "v1 IsWithdrawn:false", 1, false},
+		"rollback beside a purge and an upload": {"upload, upload, mirror, upload, mirror, promote, promoted purge, promoted purge, promoted upload, former rollback", "v3 IsWithdrawn:false", 2, true},
+		"rollback beside a purge":               {"upload, mirror, upload, mirror, promote, promoted purge, former rollback", "v0 IsWithdrawn:true", 2, true},
 	} {
 		for _, skew := range []time.Duration{0, 3 * time.Hour, -3 * time.Hour} {
 			t.Run(fmt.Sprint(name, " ", skew), func(t *testing.T) {

@@ -139,8 +139,7 @@ func (m *merger) mergeVersions() {
 			continue
 		}
 		shared, theirs := m.base.findVersion(ours.Version), m.Former.FindVersion(ours.Version)
-		isUndeleted := theirs != nil && !m.Former.IsTrashed(theirs) && !m.localWrites.HasDelete && (shared == nil || shared.IsTrashed || m.merged.Current != nil && theirs.FirstCreatedAt.Equal(m.merged.Current.FirstCreatedAt))
-		if ours.IsTrashed = ours.IsTrashed && (!isUndeleted || m.localWrites.hasPurged(ours.Version)) || m.hasFormerDeleted(ours.Version); theirs == nil {
+		if ours.IsTrashed = m.hasFormerDeleted(ours.Version) || ours.IsTrashed && (theirs == nil || !m.mayServe(theirs)); theirs == nil {
 			m.merged.Versions = append(m.merged.Versions, ours)
 			continue
 		}
@@ -166,11 +165,18 @@ func (m *merger) isCurrent(version video.Version) bool {
 	return m.merged.Current != nil && m.merged.Current.Version.IsSibling(version)
 }
 
+// mayServe reports whether a version that the former primary serves has been neither taken down here, nor decided by an earlier merge.
+func (m *merger) mayServe(theirs *SnapshotVersion) bool {
+	shared := m.base.findVersion(theirs.Version)
+	isDeletedHere := m.localWrites.HasDelete && (m.merged.Current == nil || !theirs.FirstCreatedAt.Equal(m.merged.Current.FirstCreatedAt))
+	isDecided := m.Divergence.IsMerged && shared != nil && !shared.IsTrashed
+	return !m.Former.IsTrashed(theirs) && !isDeletedHere && !isDecided && !m.localWrites.hasPurged(theirs.Version)
+}
+
 // addFormerVersion takes one that the local site lacks. The former primary's trash keeps those that are not copied.
 func (m *merger) addFormerVersion(theirs SnapshotVersion) {
 	current := m.Former.Current
-	isDeletedHere := m.localWrites.HasDelete && (m.merged.Current == nil || !theirs.FirstCreatedAt.Equal(m.merged.Current.FirstCreatedAt))
-	theirs.IsTrashed = m.Former.IsTrashed(&theirs) || isDeletedHere || m.localWrites.hasPurged(theirs.Version)
+	theirs.IsTrashed = !m.mayServe(&theirs)
 	if current != nil && current.Version == theirs.Version && m.formerWrites.HasVersion {
 		theirs.IsConflicting, theirs.CreatedAt, theirs.CommitOrder, theirs.FragmentBytes = true, current.CreatedAt, current.GetCommitOrder(), current.FragmentBytes
 	} else if !m.formerWrites.HasAvailability && !m.formerWrites.HasDelete {
