@@ -43,7 +43,7 @@ The lease advances only when the settings of all changed videos are applied. One
 
 ## Failback
 
-The former primary's log may be gone, so the merge compares states. Mirrored records keep the source's commit orders, which makes an order after the promotion the mark of a local write.
+The former primary's log may be gone, so the merge compares states with [a recorded base](failback-base.md).
 Copying only from the new primary was rejected: it would undo the old one's last deletes and hides.
 
 ## What the schedules found
@@ -73,8 +73,7 @@ Sequential histories of one video are deterministic and 25 times cheaper. With a
 | It hid a file or purged a version of a video that the new one deleted. | An undelete published them. |
 | It was fenced, and promoted again before its merge. | Its unmirrored writes counted as mirrored, so the failback undid them. |
 
-An expiry is recorded like a purge, and a primary that was down for a week expires versions as it starts. Replacing and destroying such a version would lose the target of a rollback.
-Telling the two apart needs a new stored format, so the merge withdraws the video, keeps its bytes and reports a conflict.
+A primary that was down for a week expires versions as it starts, so a removal records whether it was an expiry. After a purge, the merge withdraws the video, keeps its bytes and reports a conflict.
 
 A takedown that changes nothing left no trace on the former primary, so a publish on the new one won. Recording all of them would turn a nightly job that repeats every period into a write for each video.
 Recording them only while a checkpoint was over 5 s old left [a window](bugs/failback_ignores_repeated_takedown.md), so both sites now pay that cost.

@@ -14,6 +14,6 @@ Fixed.
 
 A fenced primary also measured its lease from a time of the other clock. The mirror now converts that.
 
-**What remains.** If the former primary's clock is ahead, its last mirrored writes pass for writes of the promoted site. An unmirrored upload of such a video is then a reported conflict. A lower bound for the orders of a promoted site would end that, but would put them ahead of its own clock, on which a rebuild relies.
+[A recorded base](../failback-base.md) has since replaced these comparisons.
 
 **Tests.** `TestFailbackKeepsTakedownsWithClockSkew`, `TestSeededHistoriesWithClockSkew`, `TestLeaseOfAFormerPrimaryDoesNotDependOnTheOtherClock`.

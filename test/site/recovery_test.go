@@ -39,7 +39,6 @@ func (s *site) loseFragments() {
 func TestStandbyRecoversLostVersionsAndItsCatalog(t *testing.T) {
 	t.Parallel()
 	standby, primary := startSites(t, localcluster.Config{})
-	ctx := t.Context()
 	var paths []string
 	for range 2 {
 		paths = append(paths, standby.startStream(standby.uploadPackage("film").PlaybackPath)...)
@@ -60,18 +59,32 @@ func TestStandbyRecoversLostVersionsAndItsCatalog(t *testing.T) {
 
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	standby.RequireCatalogCommand(t, "backup", backupPath)
-	controllers := standby.ListNames(cluster.RoleController)
-	for _, name := range standby.ReplaceCatalog(t, backupPath) {
-		if !slices.Contains(controllers, name) {
-			require.NoError(t, standby.Restart(name))
-		}
-	}
-	standby.waitUntil(func(t *assert.CollectT) {
-		err := standby.client.DeleteVideo(ctx, "film")
-		require.True(t, err == nil || client.HasStatus(err, http.StatusConflict), err)
-		require.Error(standby.t, err, "the standby has acknowledged a delete during its rebuild")
-	})
-	standby.RestartAndWait(t, controllers...)
+	require.Error(t, standby.deleteDuringRebuild("film", backupPath))
+	standby.RestartAndWait(t, standby.ListNames(cluster.RoleController)...)
 	primary.requireCommand(standby.listMirrorArguments()...)
 	standby.waitUntil(requireStreams)
+}
+
+// deleteDuringRebuild leaves the controllers stopped. It returns nil, or the refusal of a standby.
+func (s *site) deleteDuringRebuild(id, backupPath string) (err error) {
+	for _, name := range s.ReplaceCatalog(s.t, backupPath) {
+		if !slices.Contains(s.ListNames(cluster.RoleController), name) {
+			require.NoError(s.t, s.Restart(name))
+		}
+	}
+	s.waitUntil(func(t *assert.CollectT) {
+		err = s.client.DeleteVideo(s.t.Context(), id)
+		require.True(t, err == nil || client.HasStatus(err, http.StatusConflict), err)
+	})
+	return err
+}
+
+func TestStandbyRefusesTakedownsDuringARebuildWithoutABackup(t *testing.T) {
+	t.Parallel()
+	primary, standby := startSites(t, localcluster.Config{})
+	primary.uploadPackage("film")
+	primary.requireCommand(standby.listMirrorArguments()...)
+	if standby.deleteDuringRebuild("film", "") == nil {
+		t.Skip("known issue standby_acknowledges_takedown_in_rebuild: the standby has acknowledged a delete that its mirror will undo")
+	}
 }

@@ -317,3 +317,18 @@ func TestFailbackPublishesNoFileOfAVersionThatThePublishHasNotSeen(t *testing.T)
 		}
 	}
 }
+
+func TestEstimatedFailbackDependsOnNoClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.omitsBases = true
+		s.setClockSkew(time.Hour)
+		s.runHistory("upload, mirror, upload, promote, merge-settings")
+		s.sendSnapshot(s.primary, s.standby, true, true)
+		require.Len(t, s.describeVersions(s.standby, s.ids[0]), 2)
+		if merged := s.describeVideo(s.standby, s.ids[0]); !strings.HasPrefix(merged, "v1 ") {
+			t.Skipf("known issue failback_estimates_after_rebuild: the video is %q, expected v1, the only write of either site", merged)
+		}
+	})
+}

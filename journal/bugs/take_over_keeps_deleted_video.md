@@ -1,0 +1,13 @@
+# `--take-over` keeps a video that the primary has deleted
+
+**Found by** the model-run black-box check of the second site.
+
+**Symptom.** It played after a failover.
+
+**Cause.** A delete covered only a local video that was created before it.
+
+**Fix.** A recorded delete applies to any local video, which goes to the trash.
+
+**Test.** `TestTakeOverAppliesAnEarlierDelete`.
+
+**Cost.** None.
