@@ -42,7 +42,7 @@ func (m *Marker) AppendPacked(packed []byte) []byte {
 	packed = append(append(packed, m.VideoID...), m.Record...)
 	if m.IsDeleted || m.IsDiscarded || m.Incarnation != nil || m.DeletesEarlierVersions || m.NeedsNotices || m.RemovalOrder > 0 ||
 		m.PatternChange != nil || m.Notice != nil || m.Hiding != nil || m.TakedownAfter != nil || m.Request != nil || m.DenyList != nil || m.IsTrash || m.Availability != nil ||
-		m.HasReservedIncarnations || m.IsMove || m.ReservingHistory != 0 || m.RequestedPeriod != nil {
+		m.HasReservedIncarnations || m.IsMove || m.ReservingHistory != 0 || m.TakedownActor != nil || m.RequestedPeriod != nil {
 		withoutRecord := *m
 		withoutRecord.Record = nil
 		encoded, _ := cbor.Marshal(&withoutRecord) // Integers and strings cannot fail.

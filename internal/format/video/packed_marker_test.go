@@ -12,6 +12,7 @@ var markerWithAllFields = Marker{
 	PatternChange: &PatternChange{Order: 7, Patterns: []string{"poster.jpg"}}, DeletesEarlierVersions: true, NeedsNotices: true, Notice: &MarkerNotice{ID: 8}, RemovalOrder: 9, Hiding: &Hiding{ID: 10},
 	Incarnation: new(uint64(11)), IsDiscarded: true, TakedownAfter: new(uint64), Request: &UsedRequest{ID: Version{12}, UsedAt: 13},
 	DenyList: &DenyList{Sequence: 1, Entries: []DenyEntry{{Pattern: "a"}}}, HasReservedIncarnations: true, IsMove: true, ReservingHistory: 14,
+	TakedownActor: &Actor{TokenName: "editor"}, RequestedPeriod: &RequestedPeriod{Version: Version{15}},
 }
 
 func TestPackingKeepsEveryFieldOfAMarker(t *testing.T) {
