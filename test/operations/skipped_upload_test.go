@@ -3,12 +3,42 @@ package operations_test
 import (
 	"bytes"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
+
+func TestUnreadableVideoIsNotSkipped(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1, StorageCacheBytes: new(int64(0))})
+	destroyFragments := func(id string) {
+		record, err := f.client.GetVideo(t.Context(), id)
+		require.NoError(t, err)
+		paths, err := filepath.Glob(filepath.Join(f.cluster.Directory, "data", "storage-*", "copies", record.Version+"*"))
+		require.NoError(t, err)
+		require.Len(t, paths, 12)
+		for _, path := range paths { // All of them, so that no repair can interfere.
+			require.NoError(t, os.Truncate(path, 0))
+		}
+	}
+	bucket, path := f.startBucket(t, "lost-", nil), filepath.Join(writeFiles(t, map[string][]byte{"film.mp4": generateClip(0)}), "film.mp4")
+	f.requireSuccess(t, "upload", path)
+	destroyFragments("film")
+	require.Contains(t, f.requireSuccess(t, "upload", path), "uploaded film")
+	bucket.requireClip("film", 0)
+
+	bucket.putObject("library/film.mp4", generateClip(1))
+	bucket.runImport(0, "1 uploaded")
+	destroyFragments("lost-film")
+	bucket.runImport(1, "too few fragments to be read: pass --replace")
+	bucket.runImport(0, "1 uploaded", "--replace")
+	bucket.requireClip("lost-film", 1)
+}
 
 func (f *fixture) testRepeatedUploadHasSameWarnings(t *testing.T) {
 	archive, err := client.OpenArchive(writeFiles(t, map[string][]byte{"index.m3u8": []byte(formatMediaPlaylist("", "0.ts")), "0.ts": {1}, "poster.jpg": {2}, "still.jpg": {3}}))
