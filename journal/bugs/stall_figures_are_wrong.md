@@ -8,6 +8,6 @@
 
 **Fix.** Each poll adds the lateness of the open requests, and the end of a request adds the rest, whatever its result. A failure that the buffer covers has the kind `slow`.
 
-**Test.** `TestDelaysNameTheViewerAndTheDisk/SharedRead` checks the ratio during the pause. `TestFailureIsAStallOnlyWithoutABuffer`.
+**Test.** `TestFailureIsAStallOnlyWithoutABuffer` fails without its half. `TestDelaysNameTheViewerAndTheDisk/SharedRead` checks the ratio during the pause, but passed without the count of open requests, because its requests fail within seconds. `TestLatenessIsCountedOnceWhileTheViewerWaits` covers that.
 
 **Cost.** Two operations on a locked map for each segment.

@@ -111,10 +111,8 @@ func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io
 	}
 	upload.record.Size, upload.record.SourceName = size, video.SelectSourceName(request.ID, request.SourceName)
 	err := upload.write(ctx, source, parse)
-	if checker, found := source.(integrityChecker); found && err == nil {
-		if err = checker.CheckIntegrity(); err != nil {
-			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
+	if checker, found := source.(integrityChecker); found { // A parser may have ignored a failed read, or blamed the file.
+		err = cmp.Or(checker.CheckIntegrity(), err)
 	}
 	if err == nil {
 		err = request.Digest.Check(upload.record.SHA256)

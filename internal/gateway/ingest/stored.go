@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
 // StoredVersion is a version of another site, whose objects are stored without being parsed or remuxed.
@@ -24,7 +24,7 @@ type StoredVersion struct {
 	// Objects yields them in order. It is read only as fast as the storage nodes write.
 	Objects io.Reader
 	// Spool keeps the objects for a second pass. If it is nil, they are kept in memory.
-	Spool *os.File
+	Spool *spool.File
 
 	retained      []byte
 	receivedBytes int64

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
 // hungDirectory blocks each call until the test ends.
@@ -18,7 +20,7 @@ type hungDirectory struct {
 	callCount atomic.Int32
 }
 
-func (d *hungDirectory) CreateFile() (*os.File, error) {
+func (d *hungDirectory) CreateFile() (*spool.File, error) {
 	d.callCount.Add(1)
 	<-d.released
 	return nil, os.ErrDeadlineExceeded

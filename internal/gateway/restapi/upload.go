@@ -123,7 +123,7 @@ func (s *Server) receiveToFile(writer http.ResponseWriter, request *http.Request
 	// Freeing the file's pages takes about 0.1 s/GB, which the response need not wait for.
 	defer func() { go file.Close() }()
 	body := httpio.IdleTimeoutReader{Writer: writer, Body: http.MaxBytesReader(writer, request.Body, int64(s.Videos.MaxUploadBytes))}
-	transfer := spool.Start(file, 0, body, func() { httpio.ClearReadDeadline(writer) })
+	transfer := spool.Start(file, body, func() { httpio.ClearReadDeadline(writer) })
 	transfer.Consume(request.ContentLength, func(size int64) { record, err = store(transfer, size) })
 	if _, receiveErr := transfer.Wait(); receiveErr != nil && record == nil {
 		return nil, s.describeSpoolError(receiveErr)

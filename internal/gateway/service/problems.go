@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -21,6 +22,7 @@ var statusByError = []struct {
 	target error
 	status int
 }{
+	{spool.ErrUnreadable, http.StatusServiceUnavailable},
 	{catalog.ErrRepeated, http.StatusConflict},
 	{catalog.ErrOutcomeUnknown, http.StatusConflict},
 	{catalog.ErrUpgradeIncomplete, http.StatusConflict},

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"io"
-	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +18,7 @@ const (
 )
 
 // spoolVersion downloads the source of version to a file, which exists until store returns.
-func (s *Service) spoolVersion(ctx context.Context, version *versions.Version, store func(*spool.Transfer) (*api.Video, error)) (*api.Video, error) {
+func (s *Service) spoolVersion(ctx context.Context, version *versions.Version, store func(*spool.File) (*api.Video, error)) (*api.Video, error) {
 	size := version.GetPlacement().Size
 	if err := s.SpoolDir.CheckSpace(size); err != nil {
 		return nil, s.ReportSpoolFailure(err)
@@ -41,10 +40,5 @@ func (s *Service) spoolVersion(ctx context.Context, version *versions.Version, s
 	} else if err != nil {
 		return nil, err
 	}
-	// As a finished Transfer, the file is checked for failed background writes before a commit.
-	transfer := spool.Start(file, size, http.NoBody, func() {})
-	if _, err := transfer.Wait(); err != nil {
-		return nil, s.ReportSpoolFailure(err)
-	}
-	return store(transfer)
+	return store(file)
 }

@@ -28,26 +28,26 @@ func listSourceFiles(version *versions.Version, source io.ReaderAt) ([]*hlspacka
 // editedArchive is the source of the new version.
 type editedArchive struct {
 	tarview.Archive
-	// transfers are the spool files from which it reads.
-	transfers []*spool.Transfer
+	// spooled has the files from which it reads.
+	spooled []interface{ CheckIntegrity() error }
 	// addedPart is the part that the edited version lacks, or "".
 	addedPart string
 }
 
 // CheckIntegrity is called by the uploader before the commit.
 func (a *editedArchive) CheckIntegrity() (err error) {
-	for _, transfer := range a.transfers {
-		err = cmp.Or(err, transfer.CheckIntegrity())
+	for _, file := range a.spooled {
+		err = cmp.Or(err, file.CheckIntegrity())
 	}
 	return err
 }
 
 // buildArchive applies the edit to stored, which is the source of e.current, or nil with it.
-func (e *TrackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive, err error) {
+func (e *TrackEdit) buildArchive(stored *spool.File) (archive *editedArchive, err error) {
 	archive, e.replaced = &editedArchive{}, nil
 	var files []*hlspackage.File
 	if stored != nil {
-		archive.transfers = append(archive.transfers, stored)
+		archive.spooled = append(archive.spooled, stored)
 		if files, err = listSourceFiles(e.current, stored); err != nil {
 			return nil, err
 		}
@@ -124,7 +124,7 @@ func (e *TrackEdit) openArchive(source io.ReaderAt, archive *editedArchive) (*me
 func (e *TrackEdit) addContent(archive *editedArchive) error {
 	body, _, size := e.Content.Outer()
 	if transfer, isSpooled := body.(*spool.Transfer); isSpooled {
-		archive.transfers = append(archive.transfers, transfer)
+		archive.spooled = append(archive.spooled, transfer)
 	}
 	return archive.AddFile(e.Name, body, size)
 }

@@ -163,7 +163,7 @@ func (s *Service) storeTrackEdit(ctx context.Context, edit *TrackEdit) (*api.Vid
 			return nil, s.NewTooLargeProblem()
 		}
 	}
-	store := func(stored *spool.Transfer) (*api.Video, error) {
+	store := func(stored *spool.File) (*api.Video, error) {
 		edit.defaultPart, edit.streamChange = "", nil
 		for { // errDefaultDisplaced and errStreamsChanged each occur at most once.
 			archive, err := edit.buildArchive(stored)

@@ -13,7 +13,7 @@ import (
 type Directory string
 
 // CreateFile returns an unlinked file, which a crash cannot leave behind.
-func (d Directory) CreateFile() (*os.File, error) {
+func (d Directory) CreateFile() (*File, error) {
 	file, err := os.CreateTemp(string(d), "spool-")
 	if err != nil {
 		return nil, err
@@ -22,7 +22,7 @@ func (d Directory) CreateFile() (*os.File, error) {
 		file.Close()
 		return nil, err
 	}
-	return file, nil
+	return &File{file: file}, nil
 }
 
 // GetAvailableBytes returns the free space of the directory's file system.

@@ -3,7 +3,6 @@ package spool
 import (
 	"context"
 	"io"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,7 @@ type slowDirectory struct {
 	delays chan time.Duration
 }
 
-func (d slowDirectory) CreateFile() (*os.File, error) {
+func (d slowDirectory) CreateFile() (*File, error) {
 	if len(d.delays) > 0 {
 		time.Sleep(<-d.delays)
 	}

@@ -3,7 +3,6 @@ package spool
 import (
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,7 @@ import (
 const operationTimeout = time.Second
 
 // FileCreator is a Directory, except in tests.
-type FileCreator interface{ CreateFile() (*os.File, error) }
+type FileCreator interface{ CreateFile() (*File, error) }
 
 var errOverdue = errors.New("an operation of --spool-dir is overdue")
 
@@ -51,7 +50,11 @@ func (s *Spiller) CreateFile() (*SpillFile, error) {
 	err := s.runOperation(func() (err error) {
 		created.file, err = s.Directory.CreateFile()
 		return err
-	}, created.Close)
+	}, func() {
+		if created.file != nil {
+			created.Close()
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +64,7 @@ func (s *Spiller) CreateFile() (*SpillFile, error) {
 // SpillFile holds the bytes of its successful appends.
 type SpillFile struct {
 	spiller *Spiller
-	file    *os.File
+	file    *File
 	size    int64
 }
 
@@ -83,8 +86,8 @@ func (f *SpillFile) Append(pieces ...[]byte) error {
 	return err
 }
 
-// NewReader may be called once. A TCP connection sends its result without a copy.
-func (f *SpillFile) NewReader() io.Reader { return io.LimitReader(f.file, f.size) }
+// NewReader returns a reader of all appended bytes.
+func (f *SpillFile) NewReader() io.Reader { return io.NewSectionReader(f.file, 0, f.size) }
 
 // ReadAt implements io.ReaderAt.
 func (f *SpillFile) ReadAt(destination []byte, offset int64) (int, error) {

@@ -5,15 +5,12 @@ package spool
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"math"
-	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -31,7 +28,7 @@ var earlyStarts = semaphore.NewWeighted(8)
 
 // Transfer appends one request body to a file.
 type Transfer struct {
-	file      *os.File
+	file      *File
 	offset    int64
 	startedAt time.Time
 
@@ -42,8 +39,9 @@ type Transfer struct {
 	err      error
 }
 
-// Start writes body to file from offset, which is the file's size. onEnd is called after the last read of body.
-func Start(file *os.File, offset int64, body io.Reader, onEnd func()) *Transfer {
+// Start appends body to file. onEnd is called after the last read of body.
+func Start(file *File, body io.Reader, onEnd func()) *Transfer {
+	offset := file.GetExtent().Size
 	t := &Transfer{file: file, offset: offset, size: offset, startedAt: time.Now()}
 	t.changed.L = &t.mutex
 	go func() {
@@ -121,22 +119,14 @@ func (t *Transfer) Consume(expectedSize int64, consume func(size int64)) {
 	}
 }
 
-// ReadAt waits until the range has arrived. It fails if the transfer ends before that.
+// ReadAt waits until the blocks of the range have arrived. It fails if the transfer ends before that.
 func (t *Transfer) ReadAt(destination []byte, offset int64) (int, error) {
 	end := offset + int64(len(destination))
-	if size, err := t.waitForSize(end); err != nil || size < end {
+	if size, err := t.waitForSize((end + blockBytes - 1) / blockBytes * blockBytes); err != nil || size < end {
 		return 0, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
 	return t.file.ReadAt(destination, offset)
 }
 
-// CheckIntegrity fails if earlier reads may have returned other bytes than the body's. After a
-// failed background write, Linux may drop the page and then read what the disk holds.
-func (t *Transfer) CheckIntegrity() error {
-	// This reports the write errors of the whole file, and starts no write. gVisor lacks the call.
-	err := unix.SyncFileRange(int(t.file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-	if err != nil && !errors.Is(err, unix.ENOSYS) {
-		return &os.PathError{Op: "write back", Path: t.file.Name(), Err: err}
-	}
-	return nil
-}
+// CheckIntegrity is that of the file.
+func (t *Transfer) CheckIntegrity() error { return t.file.CheckIntegrity() }

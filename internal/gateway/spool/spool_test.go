@@ -19,10 +19,11 @@ func startTransfer(t *testing.T, prefix string) (*Transfer, *io.PipeWriter) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
-	_, err = file.WriteString(prefix)
+	spooled := ResumeFile(file, Extent{})
+	_, err = spooled.Write([]byte(prefix))
 	require.NoError(t, err)
 	body, sender := io.Pipe()
-	return Start(file, int64(len(prefix)), body, func() {}), sender
+	return Start(spooled, body, func() {}), sender
 }
 
 func TestReadWaitsForItsRangeAndReportsFailure(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
-	"os"
 
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
@@ -32,7 +30,7 @@ func (s *Store) receiveBody(ctx context.Context, reader io.Reader) (*body, error
 		return nil, s.Videos.ReportSpoolFailure(err)
 	}
 	hash := md5.New()
-	received := &body{Transfer: spool.Start(file, 0, io.TeeReader(io.LimitReader(reader, int64(s.Videos.MaxUploadBytes)+1), hash), func() {}), release: func() {
+	received := &body{Transfer: spool.Start(file, io.TeeReader(io.LimitReader(reader, int64(s.Videos.MaxUploadBytes)+1), hash), func() {}), release: func() {
 		go file.Close() // The response need not wait until the pages are freed.
 		s.bodySlots.Release(1)
 	}}
@@ -55,7 +53,7 @@ func (s *Store) describeSpoolError(err error) error {
 }
 
 // spoolFile calls consume with a file of size bytes that fill has written.
-func (s *Store) spoolFile(size int64, fill func(*os.File) error, consume func(io.ReaderAt) error) error {
+func (s *Store) spoolFile(size int64, fill func(io.WriterAt) error, consume func(io.ReaderAt) error) error {
 	if size > int64(s.Videos.MaxUploadBytes) {
 		return s.Videos.NewTooLargeProblem()
 	} else if err := s.Videos.SpoolDir.CheckSpace(size); err != nil {
@@ -72,10 +70,5 @@ func (s *Store) spoolFile(size int64, fill func(*os.File) error, consume func(io
 	if err != nil {
 		return s.describeSpoolError(err)
 	}
-	// As a finished Transfer, the file is checked for failed background writes before a commit.
-	transfer := spool.Start(file, size, http.NoBody, func() {})
-	if _, err := transfer.Wait(); err != nil {
-		return s.describeSpoolError(err)
-	}
-	return consume(transfer)
+	return consume(file)
 }

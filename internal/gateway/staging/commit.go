@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -147,7 +146,7 @@ func (s *Store) commitPrefix(ctx context.Context, d directory, plan *commitPlan)
 	if err != nil {
 		return nil, err
 	}
-	err = s.spoolFile(archive.size, func(file *os.File) error {
+	err = s.spoolFile(archive.size, func(file io.WriterAt) error {
 		for offset, header := range archive.headers {
 			if _, err := file.WriteAt(header, offset); err != nil {
 				return err

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 )
@@ -141,7 +140,7 @@ func (s *Store) CompleteUpload(ctx context.Context, bucket, key, uploadID string
 			return err
 		}
 		if object.ModifiedAt = s.getTime(); d.isSingleFile() {
-			return s.spoolFile(object.Size, func(file *os.File) error {
+			return s.spoolFile(object.Size, func(file io.WriterAt) error {
 				return s.gatherExtents(ctx, d, file, placeExtents(nil, object.Extents, 0))
 			}, func(source io.ReaderAt) error { return s.commitFile(ctx, d, object, source) })
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -27,6 +29,31 @@ const (
 type checkpoint struct {
 	FormatVersion int   `json:"format_version"`
 	DurableBytes  int64 `json:"durable_bytes"`
+	// Checksum is the spool.Extent.Checksum of those bytes. v0.8.0 has stored none.
+	Checksum *uint64 `json:"checksum,omitempty"`
+}
+
+// getExtent describes the first size bytes of the data file. It trusts the disk only for bytes that c has no checksum of.
+func (c checkpoint) getExtent(dataPath string, size int64) (extent spool.Extent, err error) {
+	if extent.Size = size; size == 0 {
+		return extent, nil
+	}
+	data, err := os.Open(dataPath)
+	if err != nil {
+		return extent, err
+	}
+	defer data.Close()
+	if c.Checksum != nil && size <= c.DurableBytes {
+		if dropped, err := spool.ComputeChecksum(data, size, c.DurableBytes); !errors.Is(err, io.EOF) {
+			return spool.Extent{Size: size, Checksum: *c.Checksum ^ dropped}, err
+		}
+	}
+	extent.Checksum, err = spool.ComputeChecksum(data, 0, size)
+	return extent, err
+}
+
+func newCheckpoint(durable spool.Extent) checkpoint {
+	return checkpoint{FormatVersion: checkpointFormatVersion, DurableBytes: durable.Size, Checksum: &durable.Checksum}
 }
 
 // checkpointWriter has its own descriptor of the data file, because Linux reports a write error
@@ -34,30 +61,41 @@ type checkpoint struct {
 type checkpointWriter struct {
 	data         *os.File
 	durableBytes int64
+	// maxBytes excludes the upload's last byte, which GetUpload drops after a failed ingest.
+	maxBytes int64
 	// err is permanent: an fsync after a failed one succeeds without writing the lost pages.
 	err error
 }
 
-func openCheckpointWriter(dataPath string) (*checkpointWriter, error) {
+func openCheckpointWriter(dataPath string, uploadBytes int64) (*checkpointWriter, error) {
 	data, err := os.Open(dataPath)
-	return &checkpointWriter{data: data}, err
+	return &checkpointWriter{data: data, maxBytes: uploadBytes - 1}, err
 }
 
 func (w *checkpointWriter) close() { w.data.Close() }
 
-// write makes the first size bytes durable.
-func (w *checkpointWriter) write(size int64) error {
-	if w.err != nil || size == w.durableBytes {
+// write makes the bytes of written durable.
+func (w *checkpointWriter) write(written spool.Extent) error {
+	if w.err != nil || written.Size == w.durableBytes {
 		return w.err
 	}
 	if w.err = w.data.Sync(); w.err == nil {
-		w.durableBytes, w.err = size, writeCheckpoint(w.data.Name(), size)
+		w.durableBytes, w.err = written.Size, writeShortenedCheckpoint(w.data.Name(), newCheckpoint(written), min(written.Size, w.maxBytes))
 	}
 	return w.err
 }
 
-func writeCheckpoint(dataPath string, durableBytes int64) error {
-	encoded, err := json.Marshal(checkpoint{FormatVersion: checkpointFormatVersion, DurableBytes: durableBytes})
+// writeShortenedCheckpoint stores the part of longer that ends at size.
+func writeShortenedCheckpoint(dataPath string, longer checkpoint, size int64) error {
+	durable, err := longer.getExtent(dataPath, size)
+	if err != nil {
+		return err
+	}
+	return writeCheckpoint(dataPath, durable)
+}
+
+func writeCheckpoint(dataPath string, durable spool.Extent) error {
+	encoded, err := json.Marshal(newCheckpoint(durable))
 	if err != nil {
 		return err
 	}
@@ -65,11 +103,11 @@ func writeCheckpoint(dataPath string, durableBytes int64) error {
 }
 
 // writePeriodically writes checkpoints beside the transfer. write may be called again after stop.
-func (w *checkpointWriter) writePeriodically(getSize func() int64) (stop func()) {
+func (w *checkpointWriter) writePeriodically(getExtent func() spool.Extent) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		for wait.Sleep(ctx, checkpointInterval) && w.write(getSize()) == nil {
+		for wait.Sleep(ctx, checkpointInterval) && w.write(getExtent()) == nil {
 		}
 	})
 	return func() {
@@ -87,14 +125,13 @@ func replaceFile(path string, content []byte) error {
 	return fsync.SyncPaths(directory)
 }
 
-// readCheckpoint returns 0 for a missing or invalid checkpoint.
-func (s *store) readCheckpoint(uploadID string) (durableBytes int64, err error) {
-	var stored checkpoint
+// readCheckpoint returns the zero value for a missing or invalid checkpoint.
+func (s *store) readCheckpoint(uploadID string) (stored checkpoint, err error) {
 	encoded, err := os.ReadFile(s.formatPath(uploadID) + checkpointSuffix)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return stored, err
 	} else if json.Unmarshal(encoded, &stored) != nil || stored.FormatVersion != checkpointFormatVersion {
-		return 0, nil
+		return checkpoint{}, nil
 	}
-	return stored.DurableBytes, nil
+	return stored, nil
 }

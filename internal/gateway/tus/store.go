@@ -114,16 +114,16 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 	if err != nil {
 		return nil, err
 	}
-	durableBytes, checkpointErr := s.readCheckpoint(uploadID)
+	durable, checkpointErr := s.readCheckpoint(uploadID)
 	if checkpointErr != nil && info.Offset > 0 {
 		return nil, s.convertDiskError(checkpointErr)
 	}
-	size, repeatedBytes, request := min(info.Offset, durableBytes, info.Size-1), int64(0), ctx.Value(exchangeKey{}).(exchange).request
+	size, repeatedBytes, request := min(info.Offset, durable.DurableBytes, info.Size-1), int64(0), ctx.Value(exchangeKey{}).(exchange).request
 	if s.isIngested(uploadID) {
 		size = info.Size // The file is sparse, and only reports the offset.
 	} else if offset, found := s.chunks.findReplacedChunk(uploadID, request); found && offset < size {
 		// The checkpoint must not cover the bytes that are written again.
-		if err := writeCheckpoint(s.formatPath(uploadID), offset); err != nil {
+		if err := writeShortenedCheckpoint(s.formatPath(uploadID), durable, offset); err != nil {
 			return nil, s.convertDiskError(err)
 		}
 		size = offset

@@ -53,7 +53,7 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	// The last close of an ingested file frees its pages, which takes about 0.1 s/GB.
 	defer func() { go data.Close() }()
-	checkpoints, err := openCheckpointWriter(data.Name())
+	checkpoints, err := openCheckpointWriter(data.Name(), info.Size)
 	if err != nil {
 		return 0, u.store.convertDiskError(err)
 	}
@@ -63,12 +63,17 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		return count, err
 	}
 	storedBytes := offset + u.repeatedBytes
+	stored, err := u.store.readStoredExtent(info.ID, storedBytes)
+	if err != nil {
+		return 0, u.store.convertDiskError(err)
+	}
 	u.store.chunks.recordChunk(info.ID, storedBytes)
 	u.store.transferCount.Add(1)
 	defer u.store.transferCount.Add(-1)
 	body = &spaceCheckingReader{store: u.store, body: body, remainingBytes: info.Size - storedBytes}
-	transfer := spool.Start(data, storedBytes, body, current.clearDeadlines)
-	stopCheckpoints := checkpoints.writePeriodically(transfer.GetSize)
+	file := spool.ResumeFile(data, stored)
+	transfer := spool.Start(file, body, current.clearDeadlines)
+	stopCheckpoints := checkpoints.writePeriodically(file.GetExtent)
 	expectedSize, isIngested := int64(-1), false
 	if offset+current.request.ContentLength == info.Size {
 		expectedSize = info.Size
@@ -78,23 +83,36 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		if size == info.Size && (expectedSize >= 0 || current.body.hasEndedAfter(size-offset)) {
 			ctx, endIngest := u.store.ingests.startIngest(ctx, info.ID, func() bool { return transfer.GetSize() == info.Size })
 			defer endIngest()
-			u.ingestErr = u.store.ingest(ctx, info, transfer)
+			if u.ingestErr = file.VerifyResumedBytes(); u.ingestErr == nil {
+				u.ingestErr = u.store.ingest(ctx, info, transfer)
+			}
 			isIngested = u.ingestErr == nil
 		}
 	})
 	size, err := transfer.Wait()
 	if stopCheckpoints(); isIngested {
 		return size - offset, nil
+	} else if errors.Is(errors.Join(u.ingestErr, file.CheckIntegrity()), spool.ErrCorrupt) { // The client must send every byte again.
+		return 0, u.store.convertDiskError(errors.Join(u.ingestErr, writeCheckpoint(data.Name(), spool.Extent{})))
 	}
 	if size == info.Size && expectedSize < 0 && !current.body.hasEndedAfter(size-offset) {
 		// tusd reports the body's error. A client that resumed after these bytes would store a truncated file.
-		return 0, u.store.convertDiskError(writeCheckpoint(data.Name(), storedBytes))
+		return 0, u.store.convertDiskError(writeCheckpoint(data.Name(), stored))
 	}
-	if err = errors.Join(err, checkpoints.write(size)); err != nil {
+	if err = errors.Join(err, checkpoints.write(file.GetExtent())); err != nil {
 		// tusd calls FinishUpload for a full count even after an error.
 		return 0, u.store.convertDiskError(err)
 	}
 	return size - offset, nil
+}
+
+// readStoredExtent describes the first size bytes of an upload.
+func (s *store) readStoredExtent(uploadID string, size int64) (spool.Extent, error) {
+	durable, err := s.readCheckpoint(uploadID)
+	if err != nil {
+		return spool.Extent{}, err
+	}
+	return durable.getExtent(s.formatPath(uploadID), size)
 }
 
 func (u *upload) Terminate(ctx context.Context) error {
