@@ -54,6 +54,8 @@ type LostWrite struct {
 	record           *video.Record
 	previousPatterns []string
 	erasureOrder     uint64
+	// followsDelete means that a purge has removed its version from the trash.
+	followsDelete bool
 	// restrictions are those of a change of the availability, or of a delete that does not erase the current version.
 	restrictions videostate.Restrictions
 }
@@ -197,6 +199,7 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		switch {
 		case merged.stored != nil && merged.isRemoved:
 			write.Kind, write.IsCurrent, order = WritePurge, isCurrent, cmp.Or(merged.removalOrder, evidence.deletionOrder, order)
+			write.followsDelete = merged.removalOrder > max(state.TrashOrder, evidence.trashOrder) || merged.record != nil && !merged.record.Deletion.IsZero()
 			if isCurrent && (merged.mayBeDeleted || evidence.trashOrder <= merged.order && (merged == newest || newest == nil)) {
 				write.Kind, write.erasureOrder, isErased = WriteDelete, max(evidence.deletionOrder, merged.order), true
 			}
@@ -315,7 +318,7 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, s.catalog.GetRecoveredRetention())
 	case WritePurge:
 		_, err = s.catalog.PurgeRetainedVersions(ctx, write.ID, new(write.record.GetPublicVersion()), video.Precondition{})
-		if errors.Is(err, catalog.ErrVersionTrashed) && write.record.Deletion.IsZero() {
+		if errors.Is(err, catalog.ErrVersionTrashed) && (write.record.Deletion.IsZero() || write.followsDelete) {
 			return s.catalog.PurgeVersions(ctx, *write.record)
 		} else if errors.Is(err, catalog.ErrVersionCurrent) || errors.Is(err, catalog.ErrVersionTrashed) {
 			return fmt.Errorf("%w: select the video's ID, so that the upload or rollback which replaced it is applied too, or erase the video", err)

@@ -276,6 +276,10 @@ var salvageCases = []salvageCase{
 	{lost: "trash", later: "upload", expected: "3", revokesOldLink: true},
 	{lost: "erase", later: "upload", expected: "3", revokesOldLink: true},
 	{lost: "erase", later: "period", expected: "absent"},
+	{lost: "trash empty", expected: "absent"},
+	{lost: "trash empty upload", expected: "3", revokesOldLink: true},
+	{lost: "trash empty upload trash", expected: "trash 3"},
+	{before: "trash", lost: "empty", expected: "absent"},
 	{lost: "withdraw trash", expected: "trash 2", isWithdrawn: true},
 	{lost: "withdraw trash upload", expected: "3", isWithdrawn: true, revokesOldLink: true},
 	{lost: "trash undelete", expected: "2"},
@@ -309,6 +313,10 @@ func (f *fixture) runWrites(id, names string, firstNode video.NodeID, records []
 			"trash":    func() { f.trashVideo(id) },
 			"erase":    func() { f.deleteVideo(id) },
 			"undelete": func() { f.undeleteVideo(id) },
+			"empty": func() {
+				_, err := f.catalog.EraseTrash(f.Context(), id)
+				require.NoError(f, err)
+			},
 		}[name]()
 	}
 	return records

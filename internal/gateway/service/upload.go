@@ -84,7 +84,7 @@ func (s *Service) ingestAsset(ctx context.Context, upload ingest.Request, source
 	description := s.DescribeVideo(&video.Placement{Record: result.Record})
 	description.Replaced = DescribeVersion(result.Replaced)
 	playback.AddManifestFields(description, result.Manifest)
-	if inherited := result.Record.Availability; result.Replaced == nil && !inherited.IsZero() && !inherited.Equal(video.Availability{Period: *cmp.Or(upload.Period, &video.Period{})}) {
+	if inherited := result.Availability; result.Replaced == nil && !inherited.IsZero() && !inherited.Equal(video.Availability{Period: *cmp.Or(upload.Period, &video.Period{})}) {
 		description.Warnings = append(slices.Clip(description.Warnings), fmt.Sprintf(
 			"the video has inherited the withdrawal or the period of the deleted one with its ID, and is %s: publish it, or set its availability, to change that", description.Availability.State))
 	}

@@ -49,7 +49,7 @@ func TestMergePermitsOnlyWhatBothHistoriesDo(t *testing.T) {
 		require.Equal(t, []any{merged.Deletions, merged.Undeleted}, []any{reversed.Deletions, reversed.Undeleted})
 		require.Equal(t, max(first.Deletions.GetLastOrder(), second.Deletions.GetLastOrder()), merged.Deletions.GetLastOrder())
 		for index, isPermitted := range listPermissions(merged) {
-			require.False(t, isPermitted && !(firstPermissions[index] && secondPermissions[index]), "action %d of %+v and %+v", index, first, second)
+			require.True(t, !isPermitted || firstPermissions[index] && secondPermissions[index], "action %d of %+v and %+v", index, first, second)
 		}
 		if merged.Undeleted != nil && first.Deletions.GetLastOrder() > second.Deletions.GetLastOrder() {
 			require.Equal(t, first.Undeleted, merged.Undeleted, "a later delete covers an undeleted video")

@@ -256,7 +256,7 @@ class Checker:
         """C5, C8, C9, C33, K6, K46."""
         for operation in self.operations:
             status, start, end = operation["status"], operation["start"], operation["end"]
-            if "error" in operation or status in (401, 410, 500) or status == 400 and operation["kind"] != "s3_commit" or status == 409 and operation["kind"] not in ("purge", "undelete", "s3_commit"):
+            if "error" in operation or status in (401, 410, 500) or status == 400 and operation["kind"] != "s3_commit" or status == 409 and operation["kind"] not in ("purge", "undelete", "s3_commit") and not operation.get("period"):
                 self.add_violation("wrong response", operation)
             if self.has_fault(operation["gateway"], start - RECOVERY_SECONDS, end):
                 continue

@@ -3,9 +3,9 @@ import contextlib, functools, itertools, json, math, threading, time
 from typing import Callable, Iterator
 from cluster_library import *
 from history_load import Load, Video, generate_content
+from lifecycle_checker import PERIODS
 
 CLIENT_COUNT = 6
-PERIODS = {"available": {"from": "2001-01-01T00:00:00Z", "until": "2200-01-01T00:00:00Z"}, "scheduled": {"from": "2200-01-01T00:00:00Z"}, "expired": {"until": "2001-01-01T00:00:00Z"}}
 
 
 class LifecycleLoad:
