@@ -103,6 +103,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [trash](trash.md): The trash, and the state machine of a video.
 - [export](export.md): Plain files in S3.
 - [s3-endpoint](s3-endpoint.md): Staged objects, commits and the protocol library.
+- [s3-encoder-writes](s3-encoder-writes.md): How a commit learns of writes whose client reads no response.
 - [s3-write-speed](s3-write-speed.md): What each change gains for S3 writes.
 
 ## Media

@@ -39,7 +39,7 @@ versitygw's strings alias reused buffers, and it sets no timeouts. Both are hand
 ## ffmpeg does not wait
 
 It opens a connection for each PUT, closes it without reading the response, and rewrites the playlist after each segment. Ordering by the start of the handler seemed enough, but the first real run kept a playlist without `ENDLIST`. Ordering by `accept` gave 6 correct runs of 6.
-With `-http_persistent` it closes with unread responses, so its kernel resets the connection and the last files never arrive. No server that is slower than ffmpeg can prevent that; the commit refuses the result.
+With `-http_persistent` it closes with unread responses, so its kernel resets the connection and drops the last files, unless it gets [no responses](bugs/ffmpeg_put_loses_files.md).
 
 ## A delete during the first commit
 
