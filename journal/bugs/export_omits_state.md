@@ -7,8 +7,7 @@ exception, and a file whose hide had matched no current one.
 
 **Cause:** The restore derived its hides from the hidden files of the exported version.
 
-**Fix:** A record has the deny list itself, with its exceptions, and the restore adds it unchecked. A deleted video with
-hides keeps a record without files. The exceptions of a record of v0.8.0 are derived from its files.
+**Fix:** A record has the deny list itself, with its exceptions, and the restore adds it unchecked. A deleted video keeps its restrictions in `deletions/`. The exceptions of a record of v0.8.0 are derived from its files.
 
 **Test:** `TestRestoreHasEveryTakedownOfTheExport`.
 

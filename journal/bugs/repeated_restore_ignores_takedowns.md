@@ -19,3 +19,5 @@ only the cluster has, and keeps it, also with `--replace`.
 
 **What failed:** Comparing the times of the record and of the restored version was rejected: they come from two sites'
 clocks, and the content may not be from a restore.
+The first fix forgot a delete once its files had expired, so a restore after `--retention` left the video playing, as
+`TestTakedownsHoldOnEveryPath` showed. Each deleted ID now keeps one small object in `deletions/`.

@@ -71,7 +71,7 @@ func TestRestoreHasEveryTakedownOfTheExport(t *testing.T) {
 	f.source.requireSuccess(t, "purge", "purged")
 	f.refusedName.Store("/video.mp4")
 	f.run(f.source, 1, "3 failed", "mirror", "--to="+exportURL)
-	f.run(f.target, 1, "7 copied, 2 omitted, 0 failed", "import", exportURL)
+	f.run(f.target, 1, "7 copied, 0 failed", "import", exportURL)
 	require.Equal(t, "deleted: withdrawn\npurged: withdrawn\nreplaced: available\n", f.target.requireSuccess(t, "availability", "deleted", "purged", "replaced"))
 	for _, id := range hiddenIDs {
 		require.Equal(t, f.getHides(f.source, id), f.getHides(f.target, id), id)

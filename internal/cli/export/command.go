@@ -165,7 +165,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	results := newReport(c.JSON)
-	err = results.processVideos(ctx, target.listIDs(ctx), c.Parallel, func(ctx context.Context, id string) (outcome, error) {
+	err = results.processVideos(ctx, target.listIDs(ctx, recordsDirectory), c.Parallel, func(ctx context.Context, id string) (outcome, error) {
 		if !discovery.IsInShard(id, c.ShardIndex, c.ShardCount) {
 			return "", nil
 		}

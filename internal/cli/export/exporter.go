@@ -165,7 +165,7 @@ func (e *exporter) compareNextVideos(ctx context.Context) error {
 
 // findDeletedVideos applies the deletes whose entries in the change log were missed.
 func (e *exporter) findDeletedVideos(ctx context.Context) error {
-	return e.report.processVideos(ctx, e.archive.listIDs(ctx), e.Parallel, func(ctx context.Context, id string) (outcome, error) {
+	return e.report.processVideos(ctx, e.archive.listIDs(ctx, recordsDirectory), e.Parallel, func(ctx context.Context, id string) (outcome, error) {
 		if !e.isInShard(id) {
 			return "", nil
 		} else if _, err := e.client.GetVideo(ctx, id); client.HasStatus(err, http.StatusNotFound) && !command.WasDeleted(err) {

@@ -23,7 +23,9 @@ const formatVersion = 1
 // The directories of an export. <content> is the start of a source's SHA-256.
 const (
 	recordsDirectory = "records/" // <id>.json: a record, which is written after its files
-	videosDirectory  = "videos/"  // <id>/<content>/<path>: the files
+	// deletionsDirectory has the <id>.json of each deleted video whose files have expired or were never copied. A record overrides it.
+	deletionsDirectory = "deletions/"
+	videosDirectory    = "videos/" // <id>/<content>/<path>: the files
 	// expiryDirectory has an empty <id>/<content> for files that may have no record. They are removed once it is old enough.
 	expiryDirectory = "expiry/"
 	stateDirectory  = "state/" // <shard index>-of-<shard count>.json: a progress
@@ -40,7 +42,7 @@ type marker struct {
 	ClusterID string `json:"cluster_id"`
 }
 
-// record describes the exported version of one video. With a Size of 0, it has only the restrictions of a deleted one.
+// record describes the exported version of one video. In deletionsDirectory, it has the Size 0 and no files.
 type record struct {
 	api.VideoSettings
 	// Directory has the files, and is relative to the export.
@@ -67,6 +69,8 @@ func formatExpiryName(directory string) string {
 }
 
 func formatRecordName(id string) string { return recordsDirectory + id + ".json" }
+
+func formatDeletionName(id string) string { return deletionsDirectory + id + ".json" }
 
 // archive is the part of a bucket that holds one export.
 type archive struct{ *s3bucket.Bucket }
@@ -118,14 +122,26 @@ func (a archive) readRecord(ctx context.Context, id string) (*record, error) {
 	return stored, err
 }
 
-// listIDs yields the IDs of all records.
-func (a archive) listIDs(ctx context.Context) iter.Seq2[string, error] {
+// listIDs yields the IDs in recordsDirectory or deletionsDirectory.
+func (a archive) listIDs(ctx context.Context, directory string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for file, err := range a.ListFiles(ctx, recordsDirectory, true) {
-			id, isRecord := strings.CutSuffix(strings.TrimPrefix(file.Name, recordsDirectory), ".json")
+		for file, err := range a.ListFiles(ctx, directory, true) {
+			id, isRecord := strings.CutSuffix(strings.TrimPrefix(file.Name, directory), ".json")
 			if (err != nil || isRecord && video.ValidateID(id) == nil) && !yield(id, err) {
 				return
 			}
 		}
 	}
+}
+
+// readDeletion returns nil if there is none, or if a record overrides it.
+func (a archive) readDeletion(ctx context.Context, id string) (*record, error) {
+	if overriding, err := a.readRecord(ctx, id); overriding != nil || err != nil {
+		return nil, err
+	}
+	stored, err := readJSON[record](ctx, a, formatDeletionName(id))
+	if stored != nil && (stored.ID != id || stored.Size != 0 || stored.DeletedAt.IsZero()) {
+		return nil, fmt.Errorf("%w: %s does not describe a delete of video %q", errInvalidObject, a.FormatURL(formatDeletionName(id)), id)
+	}
+	return stored, err
 }

@@ -50,16 +50,24 @@ func (r *Restore) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "restoring the export in %s; objects without a record are ignored\n", source.FormatURL(""))
-	err := results.processVideos(ctx, source.listIDs(ctx), r.Parallel, func(ctx context.Context, id string) (outcome, error) {
-		if !discovery.IsInShard(id, r.ShardIndex, r.ShardCount) {
-			return "", nil
-		}
-		exported, err := source.readRecord(ctx, id)
-		if exported == nil {
-			return outcomeUnchanged, err
-		}
-		return r.restoreVideo(ctx, exported)
-	}, nil)
+	restoreAll := func(directory string, read func(context.Context, string) (*record, error)) error {
+		return results.processVideos(ctx, source.listIDs(ctx, directory), r.Parallel, func(ctx context.Context, id string) (outcome, error) {
+			if !discovery.IsInShard(id, r.ShardIndex, r.ShardCount) {
+				return "", nil
+			}
+			exported, err := read(ctx, id)
+			if err != nil {
+				return outcomeFailed, err
+			} else if exported == nil {
+				return "", nil
+			}
+			return r.restoreVideo(ctx, exported)
+		}, nil)
+	}
+	err := restoreAll(recordsDirectory, source.readRecord)
+	if err == nil {
+		err = restoreAll(deletionsDirectory, source.readDeletion)
+	}
 	if err != nil {
 		return err
 	}
@@ -112,8 +120,8 @@ func (r *Restore) omitDeletedVideo(ctx context.Context, exported *record, stored
 	switch {
 	case err != nil:
 		return outcomeFailed, err
-	case exported.Size == 0:
-		return outcomeOmitted, omission("it was deleted, and the export has only its restrictions")
+	case !hasContent && exported.Size == 0:
+		return "", nil
 	case !hasContent:
 		return outcomeOmitted, omission("it was deleted; pass --reimport to store it again")
 	case result.IsRepeated:

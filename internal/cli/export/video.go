@@ -135,11 +135,12 @@ func (e *exporter) abortUploads(ctx context.Context, prefix string) error {
 // recordDelete changes nothing unless the cluster has a record of the delete: an emptied cluster must not empty its export.
 func (e *exporter) recordDelete(ctx context.Context, id string, previous *record) (outcome, error) {
 	stored, err := e.client.GetRestrictions(ctx, id)
-	isInherited := len(stored.Hides) > 0 || stored.IsWithdrawn || stored.Period != api.Period{}
-	if err != nil || !stored.IsDeleted || previous == nil && !isInherited {
+	if err != nil || !stored.IsDeleted {
 		return outcomeUnchanged, err // If the video exists again, the change log has an entry for it.
+	} else if previous == nil {
+		return e.updateDeletion(ctx, id, &stored.Restrictions)
 	}
-	next := *cmp.Or(previous, newRecordWithoutFiles(id))
+	next := *previous
 	if next.addRestrictions(&stored); !next.DeletedAt.IsZero() {
 		if reflect.DeepEqual(&next, previous) {
 			return outcomeUnchanged, nil
@@ -152,9 +153,17 @@ func (e *exporter) recordDelete(ctx context.Context, id string, previous *record
 	return outcomeDeleted, e.writeRecord(ctx, &next)
 }
 
-func newRecordWithoutFiles(id string) *record {
-	settings := api.VideoSettings{ID: id, SHA256: strings.Repeat("0", contentKeySize)}
-	return &record{VideoSettings: settings, Directory: formatDirectory(&settings)}
+// updateDeletion takes the restrictions of a deleted video that has no record.
+func (e *exporter) updateDeletion(ctx context.Context, id string, restrictions *api.Restrictions) (outcome, error) {
+	previous, err := readJSON[record](ctx, e.archive, formatDeletionName(id))
+	if err != nil && !errors.Is(err, errInvalidObject) {
+		return outcomeFailed, err
+	}
+	next := *cmp.Or(previous, &record{VideoSettings: api.VideoSettings{ID: id}, DeletedAt: time.Now().UTC().Truncate(time.Second)})
+	if next.IsWithdrawn, next.Period, next.Hides = restrictions.IsWithdrawn, restrictions.Period, restrictions.Hides; reflect.DeepEqual(&next, previous) {
+		return outcomeUnchanged, nil
+	}
+	return outcomeDeleted, e.changeVideo(ctx, id, func() error { return e.archive.writeJSON(ctx, formatDeletionName(id), &next) })
 }
 
 func (e *exporter) scheduleExpiry(ctx context.Context, exported *record) error {
@@ -188,12 +197,11 @@ func (e *exporter) removeUnusedDirectory(ctx context.Context, id, directory stri
 	isNamed := current != nil && current.Directory == directory
 	if err != nil || isNamed && current.DeletedAt.IsZero() {
 		return err
-	} else if isNamed && len(current.Hides) > 0 { // A hide outlasts its video.
-		remainder := newRecordWithoutFiles(id)
-		remainder.Hides, remainder.DeletedAt = current.Hides, current.DeletedAt
-		err = e.archive.writeJSON(ctx, formatRecordName(id), remainder)
-	} else if isNamed {
-		err = e.archive.RemoveObject(ctx, formatRecordName(id))
+	} else if isNamed { // A later restore must still find the delete and the hides.
+		settings := api.VideoSettings{ID: id, SHA256: current.SHA256, IsWithdrawn: current.IsWithdrawn, Period: current.Period, Hides: current.getRestrictions(nil).Hides}
+		if err = e.archive.writeJSON(ctx, formatDeletionName(id), &record{VideoSettings: settings, DeletedAt: current.DeletedAt}); err == nil {
+			err = e.archive.RemoveObject(ctx, formatRecordName(id))
+		}
 	}
 	if err == nil {
 		err = e.abortUploads(ctx, directory)
