@@ -1247,7 +1247,7 @@ components:
       properties:
         cluster_id: {type: string}
         role: {type: string, enum: [primary, standby]}
-        epoch: {type: integer, format: int64, description: Increases with each promotion.}
+        epoch: {type: integer, format: int64, description: Increases with each promotion that does not cancel a demotion.}
         revision: {type: integer, format: int64}
         incarnation: {type: string, description: "Changes when the cluster is installed again, recovers its catalog, or begins to follow a primary. Absent while a node runs v0.8.0."}
         peer_id: {type: string, description: "The cluster that a standby follows, or that a primary followed."}

@@ -38,5 +38,6 @@ The seeded histories now run under clock skew without an exemption. They compare
 - An upload and a rollback to the base version looked like no write, so a purge on the other site destroyed the version without a conflict.
 - A repeated merge copied a version of a deleted video, because the new base had lost the delete.
 - A standby skipped a replaced version because its own copy had expired.
+- A delete and an undelete beside an upload on the other site were not reported.
 
-The link of a conflicting version that is older than the video still ends when another version becomes current, and the checker allows that.
+The checker of the standby's lease allows two things that are no takedowns: its current version plays after an expiry until the successor arrives, and so does the link of a conflicting version that is older than its video.

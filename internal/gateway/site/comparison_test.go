@@ -275,3 +275,17 @@ func TestMirrorServesNoVideoWhoseDeleteIsForgotten(t *testing.T) {
 		})
 	}
 }
+
+// Otherwise an undelete of the last hour's deletes would undo older ones after a failover.
+func TestMirroredDeleteKeepsItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 1)
+		runMirror(t, mirror)
+		s.writeAll(s.primary, "video-0", "delete")
+		time.Sleep(2 * time.Hour)
+		runMirror(t, mirror)
+		trash, err := s.standby.catalog.ListTrash(t.Context(), catalog.TrashQuery{Until: time.Now().Add(-time.Hour)}, 10)
+		require.NoError(t, err)
+		require.Len(t, trash, 1)
+	})
+}

@@ -51,7 +51,7 @@ func (s *modelSite) cancelSwitch(t *testing.T, raisesEpoch bool) {
 	s.demoteManually(t)
 	time.Sleep(2 * time.Second)
 	_, err := s.catalog.EditSite(t.Context(), func(state *catalog.SiteState) error {
-		state.IsDemotedManually = !raisesEpoch
+		state.IsDemotedManually = state.IsDemotedManually && !raisesEpoch
 		return nil
 	})
 	require.NoError(t, err)

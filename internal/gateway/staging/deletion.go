@@ -19,7 +19,11 @@ import (
 // DeleteObjects returns the error of each key that is not deleted. Keys of a video's current version need mayDeleteVideos.
 func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []string, mayDeleteVideos bool) (map[string]error, error) {
 	if err := s.CheckWritable(ctx); err != nil {
-		return nil, err
+		failures := map[string]error{}
+		for _, key := range keys {
+			failures[key] = err
+		}
+		return failures, nil
 	}
 	var bucket *api.Bucket
 	err := retryWhileUnavailable(ctx, func() (err error) {

@@ -89,6 +89,8 @@ type SetAvailability struct {
 type Delete struct {
 	// TrashRetention is 0 for a delete that erases, which includes the ID's trash.
 	TrashRetention time.Duration
+	// DeletedAt, unless zero, replaces Now as the time that the trash shows.
+	DeletedAt time.Time
 	// Order, unless 0, replaces Now as the lowest order of the deletion.
 	Order uint64
 	// MayLackVersions means that storage nodes may have versions which the state lacks, so the delete of an absent video is recorded.

@@ -61,7 +61,7 @@ func (a Delete) moveToTrash(t *transition, order uint64) {
 			trashed.OrderAfter(t.Current, schema.DecodeTime(order))
 		}
 		order = max(order, trashed.GetMaxPlacementOrder())
-		trashed.Deletion, trashed.ExpiresAt = video.Deletion{DeletedAt: t.Now.UTC(), Actor: t.Actor}, t.Now.Add(a.TrashRetention)
+		trashed.Deletion, trashed.ExpiresAt = video.Deletion{DeletedAt: cmp.Or(a.DeletedAt, t.Now).UTC(), Actor: t.Actor}, t.Now.Add(a.TrashRetention)
 		t.replaceRetained(trashed.Version, &trashed)
 		t.Markers, notice = []video.Marker{NewRecordMarker(&trashed)}, t.newNotice(EventVideoDeleted, &trashed, order)
 	}

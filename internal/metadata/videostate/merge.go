@@ -80,7 +80,7 @@ func (m *merger) selectCurrent() {
 		m.addConflict("the former primary has deleted the version that was restored here; its own is current, with the restrictions of both")
 	case former.IsDeleted:
 		m.addConflict("the former primary has deleted a video that was replaced here; the new version stays, and the deleted ones are in the trash")
-	case hasFormerVersion && !theirs.Version.IsSibling(*m.Divergence.Current):
+	case theirs != nil && (former.HasVersion || former.HasDelete) && !theirs.Version.IsSibling(*m.Divergence.Current):
 		m.addConflict("both sites have written; version %s of the former primary is retained, or in a trash if it was taken down here", theirs.GetPublicVersion())
 	}
 }

@@ -73,7 +73,7 @@ func (a Mirror) apply(t *transition) error {
 		deleted.Availability = deleted.Availability.Intersect(a.Source.DeletedAvailability) // An undelete after a promotion must not publish it.
 		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemovedEarly(deleted.Version) && len(a.Source.Versions) > 0
 		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
-		return Delete{TrashRetention: a.RetainFor, Order: deletionOrder}.apply(t)
+		return Delete{TrashRetention: a.RetainFor, Order: deletionOrder, DeletedAt: a.Source.Deletion.DeletedAt}.apply(t)
 	case a.FindConflict(&t.State) != "":
 		a.restrictCurrent(t, video.Availability{IsWithdrawn: true})
 		return nil
