@@ -164,7 +164,7 @@ paths:
     post:
       operationId: commitPrefix
       summary: Make the objects under a prefix the current version of their video; idempotent
-      description: 409 if another bucket or prefix has committed the current version, if the video or a playlist is deleted meanwhile, or if a write of an encoder is lost. An idempotency key applies to one prefix.
+      description: 409 if another bucket or prefix has committed the current version, if the video or a playlist is deleted meanwhile, or if a write of an encoder is lost.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true

@@ -10,6 +10,6 @@
 
 **Test.** `TestKeysAndVideosAgree/RepeatedCalls` and `TestPausedGateway/CommitThatPrecedesItsObjects` in `test/s3`.
 
-**Cost.** As there. For 3 s after a pause, a new commit can get that 503 too. A `_COMMIT` that a proxy delays still counts from its arrival.
+**Cost.** As there. For 3 s after a pause, a new commit can get that 503 too. The recorded history allows 1.5 s, and reported one such commit as unavailable with seed 7. A `_COMMIT` that a proxy delays still counts from its arrival.
 
 **What failed.** Nothing.
