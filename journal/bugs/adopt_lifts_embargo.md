@@ -8,8 +8,10 @@ Fixed.
 
 **Cause.** Fragment files do not have the period.
 
-**Fix.** An adopted version of an absent video is withdrawn, and the command says so.
+**Fix.** While an upload with a period writes its fragments, it sends the period to the video's witnesses, from which an adoption takes it. That marker may be missing, so an adopted version of an absent video is also withdrawn, and the command says so.
 
-**Test.** `TestVersionsWithoutMarkersAreLeftToTheOperator`.
+**Test.** `TestAdoptedOverwriteKeepsItsPeriod` and `TestVersionsWithoutMarkersAreLeftToTheOperator`.
 
-**Cost.** Such a video plays only after `vodstore publish`.
+**Cost.** An upload with a period writes 12 more markers, for which it does not wait. v0.8.0 drops their content, and they expire after 90 days. An adoption reads all marker logs, and an absent video plays only after `vodstore publish`.
+
+**What failed.** The withdrawal alone. It left out an overwrite, and withdrawing those too would take every adopted video offline.

@@ -110,6 +110,10 @@ func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io
 		ctx = kv.WithTakedownReserve(ctx)
 	}
 	upload.record.Size, upload.record.SourceName = size, video.SelectSourceName(request.ID, request.SourceName)
+	if request.Period != nil {
+		// Only an adoption needs the marker. If too few nodes store it, the commit's markers fail too.
+		go func(reference video.Reference) { _ = u.Catalog.MarkRequestedPeriod(ctx, reference, *request.Period) }(upload.record.Reference())
+	}
 	err := upload.write(ctx, source, parse)
 	if checker, found := source.(integrityChecker); found { // A parser may have ignored a failed read, or blamed the file.
 		err = cmp.Or(checker.CheckIntegrity(), err)
