@@ -89,3 +89,4 @@ Now every title has an origin and an entry in the index of the receipts, both fo
 - The first import indexes the receipts of v0.8.0. The next one with the same flags adds their origins; until then, an import without the work directory has only the guesses by name.
 
 The cost is one catalog key, one request and one index write for each title, and up to three listings for each new file. Origins never expire.
+Importing 600 small files took 12.2 and 13.5 s, against 10.1 s twice with v0.8.0, on 3 cores.

@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestUnreadableVideoIsNotSkipped(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1, StorageCacheBytes: new(int64(0))})
+	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 2, StorageCacheBytes: new(int64(0))})
 	destroyFragments := func(id string) {
 		record, err := f.client.GetVideo(t.Context(), id)
 		require.NoError(t, err)
@@ -38,6 +39,11 @@ func TestUnreadableVideoIsNotSkipped(t *testing.T) {
 	bucket.runImport(1, "too few fragments to be read: pass --replace")
 	bucket.runImport(0, "1 uploaded", "--replace")
 	bucket.requireClip("lost-film", 1)
+
+	for _, name := range f.cluster.ListNames(cluster.RoleStorage)[:5] {
+		f.cluster.Kill(name)
+	}
+	require.Equal(t, http.StatusServiceUnavailable, f.callAPI(t, http.MethodGet, "/v1/videos/film/settings?if_readable=true", "").status, "an outage is no loss")
 }
 
 func (f *fixture) testRepeatedUploadHasSameWarnings(t *testing.T) {

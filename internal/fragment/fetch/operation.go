@@ -3,7 +3,6 @@ package fetch
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -223,11 +222,22 @@ func (o *operation) adoptNewerPlacement() bool {
 	return true
 }
 
-// ErrNodesBusy is an ErrUnavailable that proves no loss, because a node has refused the read.
-var ErrNodesBusy = fmt.Errorf("%w", ErrUnavailable)
+// ErrFragmentsLost is an ErrUnavailable that the return of no node would end.
+var ErrFragmentsLost = fmt.Errorf("%w", ErrUnavailable)
 
-func (a *attempt) wasRefused() bool {
-	return a.state == failed && (a.Status == transport.StatusBusy || a.Status == transport.StatusCongested)
+// countLostFragments counts the fragments of which every requested copy is missing, corrupt or on a removed node.
+func (o *operation) countLostFragments() int {
+	var lost, other selection.FragmentSet
+	for _, attempt := range o.attempts {
+		switch {
+		case attempt.copy.Fragment >= video.TotalFragments:
+		case attempt.peer == nil || attempt.state == failed && !attempt.isTransient():
+			lost |= 1 << attempt.copy.Fragment
+		default:
+			other |= 1 << attempt.copy.Fragment
+		}
+	}
+	return (lost &^ other).Count()
 }
 
 func (o *operation) failUnavailable(available selection.FragmentSet, count int) error {
@@ -236,8 +246,8 @@ func (o *operation) failUnavailable(available selection.FragmentSet, count int) 
 	}
 	o.reader.metrics.unavailable.Inc()
 	cause := ErrUnavailable
-	if slices.ContainsFunc(o.attempts, (*attempt).wasRefused) {
-		cause = ErrNodesBusy
+	if o.countLostFragments() > video.TotalFragments-video.DataFragments {
+		cause = ErrFragmentsLost
 	}
 	return fmt.Errorf("%w: at most %d of the required %d (%s)", cause, available.Count(), count, o.describeFailures())
 }

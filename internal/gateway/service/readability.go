@@ -10,7 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 )
 
-// CheckReadable fails with 409 if the current version has too few fragments. It reads the smallest object, past every cache.
+// CheckReadable fails with 409 if the current version has lost too many fragments, and with 503 during an outage. It reads the smallest object, past every cache.
 func (s *Service) CheckReadable(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, fileListingTimeout)
 	defer cancel()
@@ -21,7 +21,7 @@ func (s *Service) CheckReadable(ctx context.Context, id string) error {
 		return err
 	}
 	err = s.repeatAfterMove(ctx, placement, func(placement *video.Placement) error { return s.readSmallestObject(ctx, placement) })
-	if errors.Is(err, fetch.ErrUnavailable) && !errors.Is(err, fetch.ErrNodesBusy) {
+	if errors.Is(err, fetch.ErrFragmentsLost) {
 		return api.NewProblem(http.StatusConflict, "video %q cannot be read: %s", id, err)
 	}
 	return err
