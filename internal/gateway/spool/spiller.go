@@ -38,7 +38,7 @@ func (s *Spiller) runOperation(operation func() error, discard func()) error {
 	s.overdueCount.Add(1)
 	go func() {
 		defer s.overdueCount.Add(-1)
-		<-result
+		<-result //nolint:errcheck // The caller has got errOverdue.
 		discard()
 	}()
 	return errOverdue
