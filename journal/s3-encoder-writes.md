@@ -10,7 +10,7 @@
 | In progress on another gateway | The commit calls every gateway, which answers once its writes of the prefix are logged. |
 | Failed | The gateway logs the loss, each second until that succeeds, and before it answers a commit. |
 | In a gateway that is killed | A file in the spool names each such write. The next process logs those as lost. |
-| Dropped by a proxy, or in a gateway that is down | ffmpeg writes all files of a rendition, so one with new files from it beside committed ones is refused. |
+| Dropped by a proxy, or in a gateway that is down | ffmpeg writes all files of a rendition, so one with new files from it beside committed ones is refused. So is its new multivariant playlist over a committed rendition. |
 
 A failure counts as unseen if `User-Agent` starts with `Lavf/`, which a proxy preserves, or if the client has closed the connection. Signed requests and invalid tokens never count. A loss has the time of its arrival, so a retry that another gateway has stored first supersedes it, and an earlier playlist that ffmpeg's later one should have replaced does not.
 
@@ -19,7 +19,7 @@ A commit skips a gateway that misses a heartbeat of 2 s. Waiting for it would st
 ## What remains
 
 - If no write of an encoding reaches a gateway that is up, the commit finds no change and returns the earlier version. This was seen with a killed gateway before its restart, and with nginx's defaults, which drop the request of a client that has closed.
-- By reading, the last row also misses a whole lost rendition of a ladder, and gaps that an uncommitted encoding fills.
+- The last row misses gaps that an uncommitted encoding fills (`TestEncoders/WritesThatNeverArrive/OverAnUncommittedEncoding`). By reading, it also misses a rendition that is lost whole together with the multivariant playlist.
 - No commit follows a single file, so its loss after 50 s is only in the gateway's log.
 - The last row refuses a segment that ffmpeg has replaced on purpose, and a rendition of which an earlier commit took the first segments. Another client must write those.
 

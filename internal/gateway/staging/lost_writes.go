@@ -56,26 +56,35 @@ func newLostWriteProblem(d directory, losses []*Object) error {
 		losses[0].Key, d.root, len(losses))
 }
 
-// checkRenditions refuses a rendition of which ffmpeg has replaced only some files. It writes all, so the others have reached no gateway that still runs.
+// checkRenditions refuses a rendition or a ladder of which ffmpeg has replaced only some files. It writes all, so the others have reached no gateway that still runs.
 func (p *commitPlan) checkRenditions(d directory, stored *manifest.Manifest, entryKeys []string) error {
 	if stored.Format != manifest.FormatPackage {
 		return nil
 	}
 	// The entry of several playlists is the multivariant one, which belongs to no rendition.
 	hasMultivariant := len(stored.ListPackagedPlaylists()) > len(entryKeys)
-	encodedKeys, committedKeys := map[int]string{}, map[int]string{}
+	encodedKeys, isCommitted := map[int]string{}, map[string]bool{}
+	var encodedMultivariantKey string
 	for _, file := range stored.Package.Files {
-		object := p.next.findObject(d.root + file.Path)
-		switch {
-		case object == nil || file.Kind == manifest.KindOther || file.Path == stored.Package.MPDPath || hasMultivariant && slices.Contains(entryKeys, object.Key):
-			continue
+		switch object := p.next.findObject(d.root + file.Path); {
+		case object == nil || file.Kind == manifest.KindOther || file.Path == stored.Package.MPDPath:
+		case hasMultivariant && slices.Contains(entryKeys, object.Key):
+			if object.Position > 0 && object.ArrivedAt > 0 {
+				encodedMultivariantKey = object.Key
+			}
 		case object.Position == 0:
-			committedKeys[file.Rendition] = object.Key
+			isCommitted[object.Key] = true
 		case object.ArrivedAt > 0:
 			encodedKeys[file.Rendition] = object.Key
 		}
-		if encoded, committed := encodedKeys[file.Rendition], committedKeys[file.Rendition]; encoded != "" && committed != "" {
-			return api.NewProblem(http.StatusConflict, "ffmpeg has replaced %q, but %q of the same rendition is still that of the last commit: encode again, write that key again, or discard the prefix", encoded, committed)
+	}
+	for _, file := range stored.Package.Files {
+		encodedKey, key := encodedKeys[file.Rendition], d.root+file.Path
+		if file.Kind == manifest.KindPlaylist { // ffmpeg lists only its own media playlists.
+			encodedKey = cmp.Or(encodedKey, encodedMultivariantKey)
+		}
+		if encodedKey != "" && isCommitted[key] {
+			return api.NewProblem(http.StatusConflict, "ffmpeg has replaced %q, but %q, which belongs to it, is still that of the last commit: encode again, write that key again, or discard the prefix", encodedKey, key)
 		}
 	}
 	return nil
