@@ -11,3 +11,5 @@
 **Test.** `TestTakeOverAppliesAnEarlierDelete`.
 
 **Cost.** None.
+
+**What failed.** That rule alone also trashed the only copy of an upload which the primary had lost after an earlier delete of the ID. A mirrored copy therefore outlasts a delete that was applied before it: `TestStandbyKeepsAnUploadAfterADeleteThatThePrimaryHasLost`.

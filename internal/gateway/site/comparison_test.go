@@ -289,3 +289,17 @@ func TestMirroredDeleteKeepsItsTime(t *testing.T) {
 		require.Len(t, trash, 1)
 	})
 }
+
+// The standby then has the only copy.
+func TestStandbyKeepsAnUploadAfterADeleteThatThePrimaryHasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 0)
+		s.writeAll(s.primary, "a", "upload", "delete", "upload")
+		runMirror(t, mirror)
+		_, err := s.primary.catalog.Shards[s.primary.catalog.GetShardIndex("a")].Txn(t.Context()).Then(clientv3.OpDelete(schema.CurrentPrefix + "a")).Commit()
+		require.NoError(t, err)
+		mirror.Compares = true
+		runMirror(t, mirror)
+		require.Contains(t, s.describeVideo(s.standby, "a"), "v1 ")
+	})
+}

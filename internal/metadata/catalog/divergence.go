@@ -48,8 +48,7 @@ func (s *shard) startDivergence(ctx context.Context, stored *storedDivergence, s
 		return nil
 	}
 	stored.Divergence = videostate.Divergence{Epoch: site.BaseEpoch, Incarnation: site.BaseIncarnation, Base: videostate.NewBase(local)}
-	var mirrored videostate.TakedownOrders
-	revision, err := s.ReadValue(ctx, schema.MirroredOrdersPrefix+local.ID, &mirrored)
+	mirrored, revision, err := s.readMirroredOrders(ctx, local.ID)
 	if revision > 0 { // Otherwise the local orders stand in, which the mirror keeps at or above the source's.
 		stored.Base.Orders = mirrored
 	}
@@ -121,14 +120,18 @@ func (m *mirroring) loadDivergence(ctx context.Context, site video.Site) (*video
 	return local, err
 }
 
+func (s *shard) readMirroredOrders(ctx context.Context, id string) (orders videostate.TakedownOrders, revision int64, err error) {
+	revision, err = s.ReadValue(ctx, schema.MirroredOrdersPrefix+id, &orders)
+	return orders, revision, err
+}
+
 // prepareMirroredOrders returns the operation that stores the orders of the source's takedowns, unless they are stored.
 func (m *mirroring) prepareMirroredOrders(ctx context.Context) ([]clientv3.Op, error) {
-	var stored videostate.TakedownOrders
-	key, orders := schema.MirroredOrdersPrefix+m.id, m.Source.GetTakedownOrders()
-	if _, err := m.shard.ReadValue(ctx, key, &stored); err != nil || stored == orders {
+	orders := m.Source.GetTakedownOrders()
+	if stored, _, err := m.shard.readMirroredOrders(ctx, m.id); err != nil || stored == orders {
 		return nil, err
 	} else if recordsFacts, err := m.RecordsSiteFacts(ctx); err != nil || !recordsFacts { // A gateway of v0.8.0 would leave them outdated.
 		return nil, err
 	}
-	return []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(orders))}, nil
+	return []clientv3.Op{clientv3.OpPut(schema.MirroredOrdersPrefix+m.id, schema.EncodeValue(orders))}, nil
 }

@@ -381,6 +381,12 @@ func (m *mirroring) prepareVersionStep(ctx context.Context) (next *change, isLas
 	if m.action.Source, err = m.resolveTarget(ctx, site); err != nil {
 		return nil, false, err
 	}
+	if !m.IsMerge && m.Source.Current == nil && state.Current != nil {
+		applied, _, err := m.shard.readMirroredOrders(ctx, m.id)
+		if m.action.AppliedDeletionOrder = applied.Deletion; err != nil {
+			return nil, false, err
+		}
+	}
 	m.purged, m.expired = nil, state.ListSuperseded()
 	for _, record := range state.ListPurged(m.action.Source) {
 		if m.action.Source.HasRemovedEarly(record.Version) {

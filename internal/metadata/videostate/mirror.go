@@ -27,6 +27,8 @@ type Mirror struct {
 	RetainFor time.Duration
 	// MayLackDeletes means that the last news from the source is older than its records of deletes.
 	MayLackDeletes bool
+	// AppliedDeletionOrder is the DeletionOrder of the last applied snapshot, or 0.
+	AppliedDeletionOrder uint64
 }
 
 // FindConflict describes what Apply must decide in state without evidence, or returns "".
@@ -138,7 +140,9 @@ func (a Mirror) restrictTrash(t *transition) {
 // isDeleted reports whether the source has recorded a delete and has no video, has another video with the ID, or has current in its trash.
 func (a Mirror) isDeleted(current *video.Record) bool {
 	if a.Source.Current == nil {
-		return a.Source.DeletionOrder > 0
+		// A source that has lost a later upload still has the delete before it.
+		isLaterCopy := current.IsConverted() && a.Source.DeletionOrder <= a.AppliedDeletionOrder && schema.EncodeTime(current.FirstCreatedAt) > a.Source.DeletionOrder
+		return a.Source.DeletionOrder > 0 && !isLaterCopy
 	} else if listed := a.Source.FindVersion(current.Version); listed != nil && a.Source.IsTrashed(listed) {
 		return true
 	}
