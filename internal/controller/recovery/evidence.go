@@ -126,7 +126,7 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	}
 	if marker.TakedownAfter != nil {
 		key := takedownKey{*marker.TakedownAfter, marker.HasReservedIncarnations}
-		setEntry(&evidence.takedowns, key, mergeTakedowns(evidence.takedowns[key], newTakedown(marker)))
+		setEntry(&evidence.takedowns, key, evidence.takedowns[key].Merge(newTakedown(marker)))
 	}
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)

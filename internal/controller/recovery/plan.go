@@ -134,7 +134,7 @@ func (p *videoPlanner) findTakedown(state *catalog.VideoState, evidence *videoEv
 	for key, marked := range evidence.takedowns {
 		isPending := key.hasReservedIncarnations && key.after >= *p.rebuiltIncarnation || key.after == *p.rebuiltIncarnation && !p.mayHaveDroppedIncarnation
 		if isPending {
-			takedown, after = mergeTakedowns(takedown, marked), max(after, key.after)
+			takedown, after = takedown.Merge(marked), max(after, key.after)
 		}
 	}
 	if takedown == nil || !p.mayLackRosters {

@@ -27,19 +27,6 @@ func newTakedown(marker *video.Marker) *catalog.Takedown {
 	return takedown
 }
 
-// mergeTakedowns returns an erasure if either is one. first may be nil.
-func mergeTakedowns(first, second *catalog.Takedown) *catalog.Takedown {
-	merged := *second
-	if first != nil {
-		if merged.NeedsNotices = merged.NeedsNotices || first.NeedsNotices; first.Deletion.IsZero() {
-			merged.Deletion = video.Deletion{}
-		} else if !merged.Deletion.IsZero() { // A storage node of v0.8.0 has dropped the actor.
-			merged.Deletion.Actor = cmp.Or(merged.Deletion.Actor, first.Deletion.Actor)
-		}
-	}
-	return &merged
-}
-
 // getLatestRecord returns the record with the last video.Lifecycle, or nil.
 func (v *mergedVersion) getLatestRecord() *video.Record {
 	if v.stored == nil || v.record == nil || v.record.Generation <= v.stored.Generation {

@@ -37,3 +37,27 @@ func TestRebuildKeepsALongRetention(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletesDuringARebuildKeepBothDeleters(t *testing.T) {
+	t.Parallel()
+	for _, isLostAgain := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			f.publishMarkers()
+			record := f.uploadVideo("pilot", 1, 0)
+			f.replaceCatalog(nil)
+			f.catalog.SetTrashRetention(time.Hour)
+			for _, name := range []string{"legal", "script"} {
+				_ = f.catalog.DeleteVideo(catalog.WithActor(f.Context(), video.Actor{TokenName: name}), "pilot") // The empty catalog reports no video.
+				time.Sleep(time.Second)
+			}
+			if isLostAgain {
+				f.recoverCatalog(nil)
+			} else {
+				f.runRebuilder()
+			}
+			stored, err := f.catalog.GetStoredVersion(f.Context(), record.Reference())
+			require.NoError(f, err)
+			require.Equal(f, []string{"legal", "script"}, []string{stored.Deletion.Actor.TokenName, stored.Deletion.OtherActor.TokenName}, "isLostAgain=%t", isLostAgain)
+		})
+	}
+}

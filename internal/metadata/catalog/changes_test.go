@@ -188,3 +188,24 @@ func TestPurgeOfAVersionInTheTrashIsRefused(t *testing.T) {
 	_, err := store.PurgeRetainedVersions(t.Context(), "pilot", &replaced.Version, video.Precondition{})
 	require.ErrorIs(t, err, catalog.ErrVersionTrashed)
 }
+
+func TestCursorOfAnEarlierInstallationHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stores := []*catalog.Catalog{memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 1).Connect()}
+		for _, store := range stores {
+			_, err := store.Shards[0].Txn(t.Context()).Then(clientv3.OpDelete(schema.ShardCountKey)).Commit()
+			require.NoError(t, err)
+			_, err = store.Shards[0].Txn(t.Context()).Then(registry.MarkOpened(1)).Commit()
+			require.NoError(t, err)
+			commitNewVersion(t, store, "pilot")
+		}
+		_, cursor := readChanges(t, stores[0], "", changelog.Filter{}, 10)
+		_, err := stores[1].ListChanges(t.Context(), cursor, changelog.Filter{}, 10)
+		require.ErrorIs(t, err, changelog.ErrCursorExpired)
+
+		_, err = stores[0].Shards[0].Txn(t.Context()).Then(registry.MarkOpened(1)).Commit()
+		require.NoError(t, err)
+		_, err = stores[0].ListChanges(t.Context(), cursor, changelog.Filter{}, 10)
+		require.NoError(t, err)
+	})
+}

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -29,6 +31,14 @@ func (c *Catalog) addTakedown(ctx context.Context, next *change, id string, take
 	if err != nil || !isIncomplete {
 		return err
 	}
+	var earlier Takedown
+	revision, err := c.getShard(id).ReadValue(ctx, schema.TakedownPrefix+id, &earlier)
+	if _, isUndecodable := errors.AsType[*schema.DecodeError](err); err != nil && !isUndecodable {
+		return err
+	} else if err == nil && revision != 0 {
+		takedown = *earlier.Merge(&takedown)
+	}
+	// The delete's other conditions include the ID's deletion key, which every takedown writes.
 	next.conditions = append(next.conditions, kv.HasRevision(schema.ReconcileKey, suspensionRevision))
 	next.operations = append(next.operations, clientv3.OpPut(schema.TakedownPrefix+id, schema.EncodeValue(takedown)))
 	if marker := &next.markers.Markers[len(next.markers.Markers)-1]; marker.Notice == nil {
@@ -70,7 +80,7 @@ func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, s
 	marker := state.NewDeletionMarker(state.GetLastOrder(), state.TrashOrder > 0)
 	marker.TakedownAfter, marker.HasReservedIncarnations = batch.RebuiltIncarnation, true
 	if marker.IsTrash && state.Takedown != nil {
-		marker.TakedownActor = &state.Takedown.Deletion.Actor
+		marker.TakedownActor = new(cmp.Or(state.Takedown.Deletion.OtherActor, state.Takedown.Deletion.Actor)) // The first delete has a marker too.
 	}
 	return c.writeMarkers(ctx, MarkerBatch{VideoID: state.ID, Markers: []video.Marker{marker}})
 }
@@ -82,6 +92,26 @@ type Takedown struct {
 	// Deletion is zero unless the versions go to the trash, where they stay until ExpiresAt.
 	Deletion  video.Deletion `cbor:",omitzero"`
 	ExpiresAt time.Time      `cbor:",omitzero"`
+}
+
+// Merge returns an erasure if either is one, and otherwise keeps both deleters. t may be nil.
+func (t *Takedown) Merge(other *Takedown) *Takedown {
+	merged := *other
+	if t == nil {
+		return &merged
+	}
+	merged.NeedsNotices = merged.NeedsNotices || t.NeedsNotices
+	if t.Deletion.IsZero() || other.Deletion.IsZero() {
+		return &Takedown{NeedsNotices: merged.NeedsNotices}
+	}
+	if t.ExpiresAt.After(merged.ExpiresAt) {
+		merged.ExpiresAt = t.ExpiresAt
+	}
+	// A storage node of v0.8.0 has dropped the actor.
+	first, second := t.Deletion, other.Deletion
+	first.Actor, second.Actor = cmp.Or(first.Actor, second.Actor), cmp.Or(second.Actor, first.Actor)
+	merged.Deletion = first.Merge(second)
+	return &merged
 }
 
 // ListTakedowns returns the IDs of a shard that clients have deleted during the present rebuild.

@@ -204,13 +204,14 @@ func (s *shardScan) findStart(ctx context.Context, isEnd bool) (err error) {
 // readSegments returns those that end from firstNumber to lastNumber, and sets s.lastNumber.
 func (s *shardScan) readSegments(ctx context.Context, firstNumber, lastNumber uint64) (historyHash uint32, segments []*mvccpb.KeyValue, err error) {
 	results, err := s.read(ctx, clientv3.OpGet(schema.HistoryKey), clientv3.OpGet(schema.LogEndKey),
-		clientv3.OpGet(formatSegmentKey(firstNumber), clientv3.WithRange(formatSegmentKey(lastNumber)+"\x00")))
+		clientv3.OpGet(formatSegmentKey(firstNumber), clientv3.WithRange(formatSegmentKey(lastNumber)+"\x00")), clientv3.OpGet(schema.InstallationKey))
 	if err != nil {
 		return 0, nil, err
 	}
 	s.lastNumber = 0
 	_, err = schema.DecodeOptionalValue(results[1], &s.lastNumber)
-	return uint32(xxh3.HashString(s.clusterID + string(append(results[0], nil)[0].GetValue()))), results[2], err
+	history, installation := append(results[0], nil)[0].GetValue(), append(results[3], nil)[0].GetValue()
+	return uint32(xxh3.HashString(s.clusterID + string(history) + string(installation))), results[2], err
 }
 
 // decodeSegment also returns the number of the entry before the segment.

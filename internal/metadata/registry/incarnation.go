@@ -229,9 +229,10 @@ func (r *Registry) CheckRestoreComplete(ctx context.Context) error {
 	return err
 }
 
-// MarkOpened writes ShardCountKey.
+// MarkOpened writes ShardCountKey, and the first time also InstallationKey.
 func MarkOpened(shardCount int) clientv3.Op {
-	return clientv3.OpPut(schema.ShardCountKey, schema.EncodeValue(shardCount))
+	put := clientv3.OpPut(schema.ShardCountKey, schema.EncodeValue(shardCount))
+	return clientv3.OpTxn([]clientv3.Cmp{kv.HasRevision(schema.ShardCountKey, 0)}, []clientv3.Op{put, clientv3.OpPut(schema.InstallationKey, rand.Text())}, []clientv3.Op{put})
 }
 
 var errRestoreIncomplete = fmt.Errorf("%w: the restore of a backup is incomplete: repeat vodstore catalog restore, or initialize empty data directories for the metadata members", kv.ErrUnavailable)

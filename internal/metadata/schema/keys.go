@@ -65,6 +65,8 @@ const (
 	// ShardCountKey marks a shard that has been opened. One without it may be the empty replacement of a lost one: see confirmShard.
 	// Its value is not read.
 	ShardCountKey = "c/shard-count"
+	// InstallationKey gets a random value with ShardCountKey, so that a cluster that is installed again accepts no earlier cursor. No backup has it.
+	InstallationKey = "c/installation"
 	// AuditTimesKey holds AuditTimes, in every shard. No backup has it.
 	AuditTimesKey = "controller/audit-times"
 	// RemovalPrefix has removalSlotCount keys. Each removal of a version overwrites one with its
