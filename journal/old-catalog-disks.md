@@ -32,7 +32,8 @@ Only the last was built.
 - The members call the nodes, which answer before they have indexed their disks. A starting node also calls the members, because its address may have changed.
 - A node of v0.7.0 counts as having answered, so no format level is needed.
 - An old history has held an election, so its term may be the highest. A file marks an unconfirmed replica, and has the end of the newest log before that election.
-  The replica stops and counts as empty beside a later configuration, beside a longer log of the same term, and once it has been refused, beside any later log.
+  The replica counts as empty beside a later configuration. Beside a voter with a later log it stops, and starts empty if the majority needs it, unless its own log has a write since.
+  That voter may only have been confirmed first, in the same history. Nothing tells the two apart, so the rule is made harmless instead: it discards no write, and needs no operator.
 - A closed, restoring or never used shard skips the comparison. Its rebuild reads every marker anyway.
 
 **Why a majority.** All but 4 nodes would be exact for every write, but 1,800 servers rarely return with only 4 missing. A majority is exact for the plan, and in a cluster of 12 nodes for each write on 6 of them, where 8 is the usual least.
@@ -54,12 +55,10 @@ In a large cluster, a disk that lacks exactly one write passes until one of that
   - The cursor in the log of removals is the revision and checksum of its last entry, and each poll requires that entry.
 
 - Late reports were first to be compared with the present revision. The controller's heartbeats raise that of shard 0 twice a second, so it soon passes any lost commit.
+- Only refused disks, and those of the same term, first gave way to a later log. Old disks that waited for the storage nodes then led a present one, which diverged or panicked.
 - The poll was first to carry a registration's `Revision`. That is a time, and no revision of the shard.
 
 ## What remains
 
 A disk that lacks only premieres and moves loses them unnoticed, as a restore does. The audit repairs the moves, since [no file is deleted on the word of an intent](verified-deletion.md).
 Recording every commit would need a write on each storage node for each heartbeat of the controller.
-
-If old disks wait for the storage nodes, and so have not been refused, and a present disk has had an election since their snapshot, that disk is replaced by a copy of the old history.
-Nothing tells it from a replica that was confirmed first. The catalog still stays closed, and needs a forced recovery.

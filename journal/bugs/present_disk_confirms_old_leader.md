@@ -8,10 +8,10 @@ Fixed.
 
 **Cause.** The refused members had held an election, so their short logs had the higher term. The present disk followed that leader, passed the comparison with its own database, and so confirmed the others.
 
-**Fix.** A refused replica is ranked by the position before its election, and stops and counts as empty beside a later log. Every replica compares itself. See [the design](../old-catalog-disks.md).
+**Fix.** An unconfirmed replica is ranked by the position before its election. Beside a later log it stops, and starts empty or copies the shard. Every replica compares itself. See [the design](../old-catalog-disks.md).
 
-**Test.** `TestPresentDisksSupersedeRefusedOnes`, and the cases of refused disks in `startup_test.go`.
+**Test.** `TestPresentDiskSupersedesRefusedOnes`, `TestPresentDiskSupersedesOldOnesThatAwaitTheStorageNodes`, and the cases of refused disks in `startup_test.go`.
 
-**Cost.** A minority of present disks needs a forced recovery. The file `.unconfirmed` has content, which v0.8.0 ignores.
+**Cost.** A crash between the confirmations of two replicas can cost a needless copy. The file `.unconfirmed` has content, which v0.8.0 ignores.
 
-**What failed.** Ranking every unconfirmed replica in that way. After a crash between the confirmations of two replicas, the first would have made the others count as empty.
+**What failed.** Ranking only refused replicas in that way. If the storage nodes were still down, the present disk followed the old leader as before, and panicked in one of four runs.

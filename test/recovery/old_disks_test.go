@@ -168,7 +168,7 @@ func (s *oldDiskSchedule) runRound(oldCount int) {
 			s.startProcesses(name)
 			time.Sleep(time.Duration(s.choices.IntN(3000)) * time.Millisecond)
 		}
-		if len(returned)+len(members)-oldCount <= len(members)/2 {
+		if len(returned) < min(2, oldCount) && s.waitForComparison() { // One present disk may have missed the last write.
 			s.waitUntil(func(t *assert.CollectT) {
 				output, err := s.RunCatalogCommand(s.t, "recover", "--accept-data-loss")
 				require.NoError(t, err, output)
@@ -199,7 +199,7 @@ func TestOldDisksInEverySubsetAndOrder(t *testing.T) {
 	}
 }
 
-func TestPresentDisksSupersedeRefusedOnes(t *testing.T) {
+func TestPresentDiskSupersedesRefusedOnes(t *testing.T) {
 	f := startFixture(t, 12)
 	members, paths := f.ListNames(cluster.RoleMetadata), map[string]string{}
 	ids := []string{f.uploadVideo("deleted").ID}
@@ -218,13 +218,50 @@ func TestPresentDisksSupersedeRefusedOnes(t *testing.T) {
 	require.True(t, f.waitForComparison())
 	f.swapDisk(members[0], paths[members[0]])
 	f.startProcesses(members[0])
-	f.waitUntil(func(t *assert.CollectT) {
-		output, _ := f.RunCatalogCommand(f.t, "status")
-		require.Contains(t, output, "a majority of the members has no data")
-	})
-	f.swapDisk(members[1], paths[members[1]])
-	f.startProcesses(members[1])
 	f.waitUntilRecovered(0)
+}
+
+// No storage node runs to refuse the old disks, whose elections give them a higher term than that of the present one.
+func TestPresentDiskSupersedesOldOnesThatAwaitTheStorageNodes(t *testing.T) {
+	t.Parallel()
+	for _, keepsRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("old disks keep running: ", keepsRunning), func(t *testing.T) {
+			f := startFixture(t, 12)
+			members, paths := f.ListNames(cluster.RoleMetadata), map[string]string{}
+			for _, name := range members {
+				paths[name] = f.copyDisk(name)
+			}
+			f.killNodes(members)
+			f.startProcesses(members...)
+			require.False(t, f.waitForComparison())
+			defer f.checkLookups([]string{f.uploadVideo("later").ID})()
+			f.killNodes(f.ListNames(cluster.RoleStorage))
+			for _, name := range members {
+				f.swapDisk(name, paths[name])
+			}
+			for range 2 {
+				f.killNodes(members)
+				f.startProcesses(members...)
+				f.waitUntil(func(t *assert.CollectT) { // All 6 replicas have a leader.
+					output, _ := f.RunCatalogCommand(f.t, "status")
+					require.Equal(t, 6, strings.Count(output, "have answered"))
+				})
+			}
+			restarted := members[:1]
+			if !keepsRunning {
+				restarted = members
+			}
+			f.killNodes(restarted)
+			f.swapDisk(members[0], paths[members[0]])
+			f.startProcesses(restarted...)
+			f.waitUntil(func(t *assert.CollectT) {
+				output, err := f.RunCatalogCommand(f.t, "status")
+				require.NoError(t, err, output)
+			})
+			f.startProcesses(f.ListNames(cluster.RoleStorage)...)
+			f.waitUntilRecovered(0)
+		})
+	}
 }
 
 // The member that keeps running has missed the writes, which only the present disks of the others have.

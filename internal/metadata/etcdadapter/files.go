@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,6 +60,8 @@ func NewFiles(identity credentials.Identity, name string, shardIndex int, dataDi
 // DiskState describes a stopped replica. It is zero if there is none.
 type DiskState struct {
 	Position control.LogPosition // the end of the log
+	// LastWrite is the last entry since the log's snapshot that changes keys or members, or zero.
+	LastWrite control.LogPosition
 	// HasCommits means that a majority has held more than an empty replica does.
 	HasCommits bool
 	ReplicaID  uint64
@@ -100,10 +103,25 @@ func (f *Files) ReadState() (DiskState, error) {
 			}
 		}
 	}
+	for _, entry := range slices.Backward(entries) {
+		if isWrite(entry) {
+			state.LastWrite = control.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
+			break
+		}
+	}
 	if stored != nil && f.verifyMembers(stored) == nil {
 		state.Configuration = f.newConfiguration(stored)
 	}
 	return state, nil
+}
+
+// isWrite is false for the entries that an election, a starting replica and a probe append.
+func isWrite(entry *raftpb.Entry) bool {
+	var request pb.InternalRaftRequest
+	if entry.GetType() != raftpb.EntryNormal || proto.Unmarshal(entry.Data, &request) != nil {
+		return true
+	}
+	return request.Put != nil || request.Txn != nil || request.DeleteRange != nil && string(request.DeleteRange.Key) != probeKey
 }
 
 // Remove deletes the replica. After a crash it is whole or absent.

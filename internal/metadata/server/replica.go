@@ -88,7 +88,7 @@ func (r *replica) loadPosition() {
 	defer r.mutex.Unlock()
 	r.status.HasCommits, r.status.ReplicaID, r.status.Configuration = state.HasCommits, state.ReplicaID, state.Configuration
 	if !r.isDamaged {
-		r.status.Position = state.Position
+		r.status.Position, r.status.LastWrite = state.Position, state.LastWrite
 	}
 }
 

@@ -32,19 +32,22 @@ func (r report) getWrittenPosition() control.LogPosition {
 	return r.Position
 }
 
-// supersedes reports whether the log of r has entries that the restarted history of other lacks.
+// supersedes reports whether the log of r has entries that the restarted history of other lacks, and other has no write to lose.
 func (r report) supersedes(other report) bool {
-	if !other.IsUnconfirmed || other.RestartPosition.IsZero() {
+	if !other.IsUnconfirmed || other.RestartPosition.IsZero() || other.Position.IsZero() {
 		return false
 	} else if r.Incarnation != other.Incarnation {
 		return other.HasOldDisks && r.Incarnation > other.Incarnation
 	}
-	// The entries of a restarted history have later terms. Those of r may be such ones, unless that history has been refused.
-	position := r.getWrittenPosition()
-	return position.Compare(other.RestartPosition) > 0 && (other.HasOldDisks || !r.IsUnconfirmed && position.Term == other.RestartPosition.Term)
+	// A stopped r may also be of the same history, and have been confirmed first. other is then copied needlessly.
+	mayBeOtherHistory := other.HasOldDisks || !r.IsUnconfirmed && !r.Started
+	return mayBeOtherHistory && r.getWrittenPosition().Compare(other.RestartPosition) > 0 && other.LastWrite.Compare(other.RestartPosition) <= 0
 }
 
-// discardFormerHistories makes the replicas count as empty whose logs may not take part in an election. It changes reports,
+// supersededPosition ranks a superseded replica between the empty ones and all others.
+var supersededPosition = control.LogPosition{Index: 1}
+
+// discardFormerHistories discards the positions of the logs that may not take part in an election. It changes reports,
 // which has one for each replica of the newest configuration.
 func discardFormerHistories(configuration *control.ShardConfiguration, reports []report) {
 	for index, member := range reports {
@@ -54,8 +57,8 @@ func discardFormerHistories(configuration *control.ShardConfiguration, reports [
 		}
 	}
 	for index, member := range reports {
-		if slices.ContainsFunc(reports, func(other report) bool { return other.supersedes(member) }) {
-			reports[index].isSuperseded, reports[index].Position, reports[index].HasLeader = true, control.LogPosition{}, false
+		if slices.ContainsFunc(reports, func(other report) bool { return configuration.HasVoter(other.Name) && other.supersedes(member) }) {
+			reports[index].isSuperseded, reports[index].Position, reports[index].HasLeader = true, supersededPosition, false
 		}
 	}
 }
@@ -86,7 +89,7 @@ const (
 	// actionUseDisk: there is no leader, and this replica belongs to the majority that restarts the
 	// shard. That majority contains the newest log of all, which wins the election.
 	actionUseDisk
-	// actionStartEmpty: in a forced recovery, this replica completes the majority with an empty log.
+	// actionStartEmpty: in a forced recovery or in place of a superseded log, this replica completes the majority with an empty log.
 	actionStartEmpty
 	// actionIdle: the member has no replica in the shard's configuration.
 	actionIdle
@@ -119,6 +122,13 @@ func decideReplicaStart(name string, configuration *control.ShardConfiguration, 
 		return startDecision{detail: "a learner; waiting for the voters to elect a leader"}
 	}
 	decision := decideStart(self, voters, isForced)
+	// It completes the majority as it would have before its election, but without the entries of that.
+	if decision.action == actionUseDisk && voters[self].isSuperseded {
+		decision = startDecision{detail: "the disk is old; waiting for a voter with a later one"}
+		if slices.ContainsFunc(voters, func(member report) bool { return member.Started && member.supersedes(voters[self]) }) {
+			decision = startDecision{action: actionStartEmpty, detail: "starting empty beside a member with a later disk"}
+		}
+	}
 	// A candidate with an older configuration might need fewer votes than all started members have.
 	outdated := slices.IndexFunc(voters, func(member report) bool { return member.Started && member.isOutdated(configuration) })
 	if decision.action != actionWait && outdated >= 0 {

@@ -128,8 +128,8 @@ func TestStartAfterAChangeOfMembers(t *testing.T) {
 	// These have held an election in term 3, after a restart at index 5.
 	elected := stopped(7)
 	elected.Position.Term, elected.IsUnconfirmed, elected.RestartPosition = 3, true, stopped(5).Position
-	refused, waiting, confirmed, present := elected, elected, stopped(8), stopped(9)
-	refused.HasOldDisks, waiting.Started, waiting.HasLeader, confirmed.Position.Term, present.Position.Term = true, true, true, 3, 2
+	refused, waiting, written, present := elected, elected, elected, stopped(9)
+	refused.HasOldDisks, waiting.Started, waiting.HasLeader, written.LastWrite, present.Position.Term = true, true, true, elected.Position, 2
 	runningRefused, startedPresent := refused, present
 	runningRefused.Started, startedPresent.Started = true, true
 	startedPresent.IsUnconfirmed, startedPresent.RestartPosition = true, present.Position
@@ -147,10 +147,11 @@ func TestStartAfterAChangeOfMembers(t *testing.T) {
 		"a started one is outdated":        {"0", newConfiguration(4, 0), []report{stopped(5), started, outdated, stopped(1)}, actionWait},
 		"present disk beside refused ones": {"0", newConfiguration(3, 0), []report{present, refused, refused}, actionUseDisk},
 		"a refused one still runs":         {"0", newConfiguration(3, 0), []report{present, present, runningRefused}, actionWait},
-		"refused beside a present disk":    {"0", newConfiguration(3, 0), []report{refused, startedPresent, refused}, actionWait},
+		"refused beside a present disk":    {"0", newConfiguration(3, 0), []report{refused, startedPresent, refused}, actionStartEmpty},
 		"all are refused":                  {"0", newConfiguration(3, 0), []report{refused, refused, stopped(4)}, actionUseDisk},
-		"longer log beside an old leader":  {"0", newConfiguration(3, 0), []report{stopped(9), waiting, waiting}, actionWait},
-		"confirmed in the same history":    {"0", newConfiguration(3, 0), []report{confirmed, elected, elected}, actionUseDisk},
+		"longer log beside an old leader":  {"0", newConfiguration(3, 0), []report{present, waiting, waiting}, actionWait},
+		"an unconfirmed one has a write":   {"0", newConfiguration(3, 0), []report{written, present, stopped(0)}, actionUseDisk},
+		"refused before an empty one":      {"2", newConfiguration(3, 0), []report{stopped(0), startedPresent, refused}, actionStartEmpty},
 		"disk of a removed replica":        {"0", newConfiguration(3, 0), []report{removed, started, stopped(0)}, actionWait},
 	} {
 		for index := range test.reports {

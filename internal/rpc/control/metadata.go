@@ -52,6 +52,8 @@ type ShardStatus struct {
 	Detail string `json:"detail"`
 	// Position is the end of the log on disk when the replica started; zero for an empty disk.
 	Position LogPosition `json:"start_position"`
+	// LastWrite is the last entry of that log that changes keys or members, or zero.
+	LastWrite LogPosition `json:"last_write,omitzero"`
 	// HasCommits means that the shard has been in use, so a newly initialized replica stands for a lost one.
 	HasCommits bool `json:"has_commits,omitempty"`
 	// Incarnation is the newest that the replica has applied. See cluster.Fence.
@@ -74,7 +76,7 @@ type ShardStatus struct {
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// RestartPosition is the end of the newest log with which such a history began. Its elections have appended entries, but no write.
 	RestartPosition LogPosition `json:"restart_position,omitzero"`
-	// HasOldDisks means that a storage node has known a commit that this history lacks.
+	// HasOldDisks means that a storage node or another disk has had a commit that this history lacks.
 	HasOldDisks bool `json:"has_old_disks,omitempty"`
 	// Commit is the last of a running replica that is unconfirmed, or nil until it has read that through a leader.
 	Commit *Commit `json:"commit,omitempty"`
