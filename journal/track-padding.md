@@ -65,6 +65,6 @@ These apply to playback only. The download is unchanged. A transport stream need
 | A transport stream with frames without a timestamp: over 5%, or any if it needs another repair | Their times are interpolated in presentation order; 415 if over 5% lack one and that order is unknown |
 | A transport stream whose first picture is shown over 0.95 s after both its decode time and the start of the audio | The first keyframe is repeated |
 | Video or audio that only a later table of a transport stream declares | Served and padded |
-| A transport stream with lost packets | Damaged frames are omitted, and duplicate packets. So are the pictures up to the next keyframe, if that is within 5 s, they are a minority, and the video is not H.264 with open GOPs. No repair if the audio format changes, or if the counters seem wrong: most pictures have a gap, or three or more gaps all end at the same value. Up to 3 consecutive wrong counters are ignored if the sequence resumes, and so is a jump within a picture whose declared length is complete. Any other jump counts as a loss |
+| A transport stream with lost packets | Damaged frames are omitted, and duplicate packets. So are the pictures up to the next keyframe, if that is within 5 s, they are a minority, and the video is not H.264 with open GOPs. No repair if the audio format changes, or if the counters seem wrong: most pictures have a gap, or three or more gaps all end at the same value. Up to 3 consecutive wrong counters are ignored if the sequence resumes, and so is a jump within a picture whose declared length is complete, or that other PIDs share. Any other jump counts as a loss |
 | Concatenated transport streams | One timeline; the picture stands still while audio outlasts or precedes it |
 | Concatenated fragmented MP4 recordings | One timeline; 415 if their parameters differ |

@@ -49,5 +49,15 @@ An isolated wrong counter was first thought to be indistinguishable from a loss,
 | After at most 3 wrong counters, the sequence resumes | Nothing is missing, unless the counters are merely exchanged | Two losses within 3 packets add up to a multiple of 16 |
 | The video's PES packet declares a length, and has it | The counter has jumped | It spans pictures, and leaves exactly that length |
 
-A lasting jump within a picture without a declared length, which is ffmpeg's default, has the same headers as a loss. It needs [other evidence](counter_jump_drops_pictures.md).
+A lasting jump within a picture without a declared length, which is ffmpeg's default, has the same headers as a loss. It counts as one [unless other PIDs jump too](counter_jump_drops_pictures.md).
 Tests: `TestIsolatedWrongCountersRemoveNoPicture`, `TestDeclaredLengthTellsACounterJumpFromALoss`, `TestPicturesWithExchangedPacketsAreNotServed`.
+
+## The return in v0.8.0
+
+**Found by** the black-box check of the clients: 2 of 8 files that lacked one packet stopped in Chromium.
+
+**Cause** v0.8.0 repaired a gap within a picture only if something else confirmed a loss, and its tests were changed to supply that confirmation.
+
+**Fix** Such a gap is a loss again, unless the other PIDs show a jump. The [table](counter_jump_drops_pictures.md) has the effect and the cost.
+
+**Test** The tests above delete single packets again, and `LostVideoPacket` expects the repair and ffmpeg's strict decoding. `TestLossBetweenContinuousTablesIsRepaired` is new.

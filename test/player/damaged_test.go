@@ -38,11 +38,7 @@ func (e *environment) uploadUnchecked(t *testing.T, f *fixture, path string) *up
 }
 
 func (e *environment) testLostPacket(t *testing.T, pid int, hasErrorFlag bool) {
-	isRepaired, warning := pid == audioPID || hasErrorFlag, "browsers may stop" // Only audio declares its length.
-	if isRepaired {
-		warning = "damaged frames are omitted"
-	}
-	f := &fixture{name: fmt.Sprintf("lost-%d-%t.ts", pid, hasErrorFlag), commands: []string{standard}, warnings: []string{warning}, edit: func(file []byte) []byte {
+	f := &fixture{name: fmt.Sprintf("lost-%d-%t.ts", pid, hasErrorFlag), commands: []string{standard}, warnings: []string{"damaged frames are omitted"}, edit: func(file []byte) []byte {
 		offset := len(file) / 188 / 3 * 188
 		// The packet neither starts nor ends its PES packet.
 		for int(file[offset+1])<<8|int(file[offset+2]) != pid || file[offset+3]&0x20 != 0 {
@@ -55,9 +51,7 @@ func (e *environment) testLostPacket(t *testing.T, pid int, hasErrorFlag bool) {
 		return slices.Delete(file, offset, offset+188)
 	}}
 	video := e.uploadUnchecked(t, f, f.create(t))
-	if isRepaired {
-		runFFmpeg(t, "", "-xerror -err_detect explode -i", video.playlistURL, "-f", "null", "-")
-	}
+	runFFmpeg(t, "", "-xerror -err_detect explode -i", video.playlistURL, "-f", "null", "-")
 	p := e.openPage(t)
 	for _, selected := range players {
 		p.playContinuously(selected, video, 0)

@@ -53,7 +53,7 @@ type counterGap struct {
 	isRestart, isAfterEnd bool
 	// isJoin means that the packet starts a PES packet after a PAT, as in concatenated segments and recordings.
 	isJoin bool
-	// isUnconfirmed means that the gap is within a PES packet, where nothing else shows a loss.
+	// isUnconfirmed means that the gap is within a PES packet that has its declared length, or that other PIDs jump there too.
 	isUnconfirmed bool
 }
 
@@ -89,7 +89,8 @@ func (s *scanner) checkContinuity(current *stream, p *packet) counterGap {
 		isLengthIntact := gap.exists && s.completesDeclaredLength(state, p)
 		// The length proves nothing for audio, whose PES packets may all have the same.
 		gap.exists = gap.exists && (current != s.video || !isLengthIntact)
-		gap.isUnconfirmed = !p.startsUnit && (isLengthIntact || state.remainingBytes < 0 && !state.hasStuffing)
+		mayBeJump := gap.exists && !p.startsUnit && state.remainingBytes < 0 && !state.hasStuffing && !s.isLossConfirmed
+		gap.isUnconfirmed = isLengthIntact || mayBeJump && s.isJumpShared(p, state.offset, step)
 		state.countPayload(p)
 		state.offset, state.counter, state.hasCounter, state.isCounting, state.hasStuffing = p.offset, counter, true, step == 1, p.hasStuffing()
 		return gap

@@ -38,7 +38,7 @@ func DetectFraming(header []byte) (framing Framing, found bool) {
 }
 
 func countContinuousPackets(header []byte, offset, stride int) (continuousCount int, hasSyncBytes bool) {
-	const minPacketCount, nullPID = 3, 0x1fff
+	const minPacketCount = 3
 	packetCount := 0
 	for ; offset+4 <= len(header); offset, packetCount = offset+stride, packetCount+1 {
 		if header[offset] != syncByte {

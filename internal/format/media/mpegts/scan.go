@@ -106,8 +106,10 @@ type scanner struct {
 	lossCount                                           int
 	// isRepaired means that the samples omit the damaged frames.
 	isRepaired, hasDroppedPictures bool
-	// isLossConfirmed means that more than a counter shows a loss. Until then, unconfirmed gaps remove nothing and set hasIgnoredGap.
+	// isLossConfirmed means that the file lacks packets. Until then, unconfirmed gaps remove nothing and set hasIgnoredGap.
 	isLossConfirmed, hasIgnoredGap bool
+	counters                       map[int]*pidCounter
+	jumpSearchCount                int
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
@@ -125,7 +127,7 @@ const (
 )
 
 func newScanner(source io.ReaderAt, size int64, framing Framing) (*scanner, error) {
-	s := &scanner{reader: packetReader{source, framing}, size: size, boundaries: []boundary{{position: position{offset: framing.firstOffset}}}}
+	s := &scanner{reader: packetReader{source, framing}, size: size, counters: map[int]*pidCounter{}, boundaries: []boundary{{position: position{offset: framing.firstOffset}}}}
 	return s, s.readProgram()
 }
 
@@ -179,6 +181,7 @@ func (s *scanner) findServedStream(pid int) int {
 }
 
 func (s *scanner) readPacket(p *packet) error {
+	s.recordCounter(p)
 	index := s.findServedStream(p.pid)
 	if index < 0 {
 		if p.pid == 0 {
