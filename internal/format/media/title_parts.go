@@ -54,6 +54,11 @@ func ValidatePartName(name string) error {
 	return nil
 }
 
+// IsMediaPartName reports whether a file of this name is a video or audio part of a title.
+func IsMediaPartName(name string) bool {
+	return ValidatePartName(name) == nil && !(&hlspackage.File{Path: name}).HasExtension(subtitleExtensions...)
+}
+
 // selectParts returns the media and subtitle files, without those in a hidden directory unless all are in one.
 // An archive has no parts if it has a playlist or an MPD that this rule does not omit.
 func selectParts(files []*hlspackage.File) []*hlspackage.File {
