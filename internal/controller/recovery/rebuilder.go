@@ -245,7 +245,7 @@ func (r *Rebuilder) retireAbsentNodes(view *health.View, covered *coverage) {
 	retireNode := func(id video.NodeID, name string, isLost bool) {
 		covered.retired[id] = cluster.RetiredNode{
 			Name: name, Incarnation: r.Catalog.Fence.Incarnation, RetiredAt: r.Catalog.Now().Unix(), IsLost: isLost, MayAnswer: isLost,
-			MayFormQuorum: isLost && covered.answeredCount <= markers.MaxUnreadNodes, RosterLimit: covered.rosterLimit,
+			MayFormQuorum: isLost && covered.answeredCount <= markers.MaxUnreadNodes, RosterLimit: covered.rosterLimit, LastNodeID: covered.lastNodeID,
 		}
 		delete(covered.expected, id)
 	}

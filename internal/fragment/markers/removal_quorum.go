@@ -3,7 +3,6 @@ package markers
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -51,13 +50,16 @@ func IsRemoved(node *cluster.Node) bool {
 
 // ListRange returns the nodes of partition. Those above limit displace no others, because a gateway may not learn of them.
 func (r RemovalRing) ListRange(partition int, limit registry.RosterLimit) []video.NodeID {
-	return r.listRange(partition, limit.Includes)
+	return r.listRange(partition, func(video.NodeID) bool { return true }, limit.Includes)
 }
 
-func (r RemovalRing) listRange(partition int, displacesOthers func(video.NodeID) bool) (nodes []video.NodeID) {
+func (r RemovalRing) listRange(partition int, isMember, displacesOthers func(video.NodeID) bool) (nodes []video.NodeID) {
 	first := r.points.findIndex(uint64(partition) * partitionLength)
-	for includedCount := 0; includedCount < rangeNodeCount && len(nodes) < len(r.points); {
-		node := r.points[(first+len(nodes))%len(r.points)].node
+	for step, includedCount := 0, 0; includedCount < rangeNodeCount && step < len(r.points); step++ {
+		node := r.points[(first+step)%len(r.points)].node
+		if !isMember(node) {
+			continue
+		}
 		if nodes = append(nodes, node); displacesOthers(node) {
 			includedCount++
 		}
@@ -77,9 +79,7 @@ func (r RemovalRing) HasQuorumInEveryRange(limit registry.RosterLimit, isHolder 
 
 // spreadTakedown returns nil once every gateway without metadata would learn of write, or stop serving. Such a gateway counts no node in isIgnored.
 func (w *quorumWrite) spreadTakedown(ctx context.Context, isIgnored map[video.NodeID]bool) error {
-	nodes := slices.DeleteFunc(w.listRange(true), func(id video.NodeID) bool { return isIgnored[id] })
-	limit := w.getMissedLimit(nodes)
-	if missedCount := w.writeToRange(ctx, nodes, limit); missedCount > limit {
+	if missedCount, limit := w.writeToRanges(ctx, w.listRanges(true, isIgnored)); missedCount > limit {
 		return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed, and those that were down then for %s more)",
 			catalog.ErrTooFewInRange, missedCount, w.VideoID, limit, RetirementDelay)
 	} else if quorum := w.describeRetiredQuorum(); quorum != "" {
@@ -94,17 +94,17 @@ func (w *quorumWrite) spreadRemoval(ctx context.Context) error {
 	if err == nil || w.Revision == 0 {
 		return err
 	}
-	if missedCount := len(w.selectMissedNodes(w.listChangeRange())); missedCount >= MinReadNodes {
-		return w.newPendingError(missedCount, MinReadNodes-1)
+	for _, nodes := range w.listChangeRanges() {
+		if missedCount := len(w.selectMissedNodes(nodes)); missedCount >= MinReadNodes {
+			return w.newPendingError(missedCount, MinReadNodes-1)
+		}
 	}
 	return err
 }
 
 // spreadChange returns nil once a start without metadata would learn of the write. Until then it stays pending.
 func (w *quorumWrite) spreadChange(ctx context.Context) error {
-	nodes := w.listChangeRange()
-	limit := w.getMissedLimit(nodes)
-	if missedCount := w.writeToRange(ctx, nodes, limit); missedCount > limit {
+	if missedCount, limit := w.writeToRanges(ctx, w.listChangeRanges()); missedCount > limit {
 		return w.newPendingError(missedCount, limit)
 	}
 	return nil
@@ -114,10 +114,10 @@ func (w *quorumWrite) newPendingError(missedCount, limit int) error {
 	return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, missedCount, w.VideoID, limit)
 }
 
-// listChangeRange returns the nodes that a start without metadata may count, which excludes those that know of their drain.
+// listChangeRanges returns the nodes that a start without metadata may count, which excludes those that know of their drain.
 // Only a new version waits for the leased nodes: a takedown must apply at once, and spreadTakedown counts them.
-func (w *quorumWrite) listChangeRange() []video.NodeID {
-	return slices.DeleteFunc(w.listRange(w.AddsVersion), func(id video.NodeID) bool { return w.isKnownDrained[id] })
+func (w *quorumWrite) listChangeRanges() [][]video.NodeID {
+	return w.listRanges(w.AddsVersion, w.isKnownDrained)
 }
 
 // countDepartedNodes counts those of nodes that were drained or removed without their own knowledge.
@@ -145,7 +145,11 @@ func (w *Writer) CheckNewVersion(batch catalog.MarkerBatch) error {
 	} else if batch.OmitsWitnesses || len(write.leased)+len(write.mayMissDrain) < MinReadNodes {
 		return nil
 	}
-	if count := write.countDepartedNodes(write.listRange(true)); count >= MinReadNodes {
+	count := 0
+	for _, nodes := range write.listRanges(true, nil) {
+		count = max(count, write.countDepartedNodes(nodes))
+	}
+	if count >= MinReadNodes {
 		return fmt.Errorf("%w: video %q accepts no new version, which would not reach a gateway that is cut off together with the %d nodes of its range that were down at their drain: "+
 			"undrain them once they return, or repeat the request %s after their removal", kv.ErrUnavailable, batch.VideoID, count, RetirementDelay)
 	}
@@ -180,42 +184,22 @@ func (w *Writer) listLeasedNodes(table *nodeTable) cluster.RetiredNodes {
 	return leased
 }
 
-// listRange includes the nodes that only a roster names, because a catalog that is being rebuilt may lack any number.
-// With includesLeased, it is the range from before their removal, and the nodes that were added since. No later range has more nodes without
-// the write, because each removal replaces one of those by another node (journal/bugs/removed_zone_blocks_writes.md).
-func (w *quorumWrite) listRange(includesLeased bool) []video.NodeID {
-	ring, unregistered := w.removalRing, map[video.NodeID]cluster.Node{}
-	for _, result := range w.stored {
-		for _, id := range result.response.RosterNodes {
-			if _, isRegistered := w.addresses[id]; !isRegistered && !w.leased.Contains(id) {
-				unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
-			}
-		}
-	}
-	limit := w.getRosterLimit()
-	for id, node := range w.leased {
-		if !includesLeased {
-			break
-		}
-		unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
-		if node.RosterLimit > 0 && limit.Includes(node.RosterLimit) {
-			limit = registry.RosterLimit(node.RosterLimit)
-		}
-	}
-	if len(unregistered) > 0 {
-		ring = NewRemovalRing(slices.AppendSeq(slices.Clone(w.registered), maps.Values(unregistered)))
-	}
-	return ring.listRange(GetPartition(w.VideoID), func(id video.NodeID) bool {
-		node, isLeased := w.leased[id]
-		return limit.Includes(id) && (!isLeased || node.RosterLimit > 0) // Without its limit, later nodes may have shortened the range already.
-	})
-}
-
 // selectMissedNodes removes those that have stored the markers from nodes.
 func (w *quorumWrite) selectMissedNodes(nodes []video.NodeID) []video.NodeID {
 	return slices.DeleteFunc(nodes, func(node video.NodeID) bool {
 		return slices.ContainsFunc(w.stored, func(result nodeResult) bool { return result.node == node })
 	})
+}
+
+// writeToRanges returns the figures of the first range that too many nodes miss, or zeros.
+func (w *quorumWrite) writeToRanges(ctx context.Context, ranges [][]video.NodeID) (missedCount, limit int) {
+	for _, nodes := range ranges {
+		limit = w.getMissedLimit(nodes)
+		if missedCount = w.writeToRange(ctx, nodes, limit); missedCount > limit {
+			return missedCount, limit
+		}
+	}
+	return 0, 0
 }
 
 // writeToRange stores the markers on all but limit of nodes if it can, and returns how many lack them.

@@ -175,3 +175,72 @@ func TestOverwriteBeforeTheDrainOfItsRangeIsRefusedOrPublished(t *testing.T) {
 		t.Skip("known issue overwrite_stays_pending: the write stays pending for the lease of the removed nodes")
 	}
 }
+
+func TestGrowthAfterARemovalDoesNotLowerTheToleranceOfOutages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const formerCount, count = 60, 108
+		isDown := func(id video.NodeID) bool { return id%3 == 0 }
+		mux := http.NewServeMux()
+		control.WriteMarkers.Handle(mux, func(ctx context.Context, _ *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+			if isDown(control.GetExpectedNodeID(ctx)) {
+				return nil, errUnreachable
+			}
+			return &control.WriteMarkersResult{}, nil
+		})
+		writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, createNodes(count)[1:])
+		writer.GetRetiredNodes = func() cluster.RetiredNodes {
+			return cluster.RetiredNodes{1: {RetiredAt: time.Now().Unix(), MayAnswer: true, RosterLimit: formerCount}}
+		}
+		for index := range 20 {
+			require.NoError(t, writeOverwrite(t.Context(), writer, fmt.Sprint("film-", index), count))
+			require.NoError(t, writer.Write(t.Context(), newDeleteBatch(fmt.Sprint("film-", index), count)))
+		}
+	})
+}
+
+// Nodes join and are removed in turn. A gateway that is cut off at any step with the nodes that are removed later must not miss a write.
+func TestWriteAndEvidenceExcludeEachOtherAtEveryStepOfAReplacement(t *testing.T) {
+	acknowledgedCount, evidenceCount := 0, 0
+	for seed := range uint64(30) {
+		synctest.Test(t, func(t *testing.T) {
+			random, retired := rand.New(rand.NewPCG(seed, 1)), cluster.RetiredNodes{}
+			cutOffStep, cutOffShare, isCutOff := random.IntN(3), 0.6+0.2*random.Float64(), map[video.NodeID]bool{}
+			var registered, known []cluster.Node
+			var lastID, limit video.NodeID
+			for step := range 4 {
+				limit = lastID + 60 - video.NodeID(random.IntN(10)) // The newest nodes are above it.
+				registered, lastID = append(registered, createNodes(lastID + 60)[lastID:]...), lastID+60
+				if step == cutOffStep {
+					known = slices.Clone(registered)
+					for _, node := range known {
+						isCutOff[node.ID] = random.Float64() < cutOffShare
+					}
+				}
+				registered = slices.DeleteFunc(registered, func(node cluster.Node) bool {
+					// The limit rises only once every quorum of a range knows of the new nodes, so it waits for these removals.
+					if step == cutOffStep && isCutOff[node.ID] || step < cutOffStep && random.IntN(10) == 0 {
+						retired[node.ID] = cluster.RetiredNode{RetiredAt: time.Now().Unix(), MayAnswer: true, RosterLimit: limit, LastNodeID: lastID}
+					}
+					return retired.Contains(node.ID)
+				})
+			}
+			mux := http.NewServeMux()
+			control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+				return &control.WriteMarkersResult{}, nil
+			})
+			writer := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, registered)
+			writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
+			hasEvidence := pollReachableNodes(t, known, func(id video.NodeID) bool { return isCutOff[id] })
+			for index := range 8 {
+				videoID := fmt.Sprint("film-", index)
+				if err := writer.Write(t.Context(), newDeleteBatch(videoID, limit)); hasEvidence(videoID) {
+					evidenceCount++
+					require.Error(t, err, "seed %d, video %s", seed, videoID)
+				} else if err == nil {
+					acknowledgedCount++
+				}
+			}
+		})
+	}
+	require.Greater(t, min(acknowledgedCount, evidenceCount), 20)
+}

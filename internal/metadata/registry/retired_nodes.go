@@ -81,6 +81,7 @@ func (r *Registry) addRetirement(ctx context.Context, next *kv.Change, state *co
 		return err
 	}
 	retired := cluster.RetiredNode{Name: node.Name, Incarnation: state.Fence.Incarnation, RetiredAt: r.store.Now().Unix(), IsLost: isLost, MayAnswer: node.MayMissDrain}
+	retired.LastNodeID = state.Counter.GetLastID()
 	_, err = r.shard.ReadValue(ctx, schema.RosterLimitKey, &retired.RosterLimit)
 	next.Operations = append(next.Operations, clientv3.OpPut(key, schema.EncodeValue(retired)))
 	return err

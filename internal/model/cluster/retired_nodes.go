@@ -19,6 +19,8 @@ type RetiredNode struct {
 	MayFormQuorum bool `cbor:"6,keyasint,omitempty"`
 	// RosterLimit is the catalog's at the retirement. Such a gateway may not learn of the nodes above it. v0.8.0 has left it 0.
 	RosterLimit video.NodeID `cbor:"7,keyasint,omitempty"`
+	// LastNodeID is the highest ID at the retirement. Such a gateway knows no node above it.
+	LastNodeID video.NodeID `cbor:"8,keyasint,omitempty"`
 }
 
 // RetiredNodes is a set that only grows.
