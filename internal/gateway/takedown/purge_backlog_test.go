@@ -61,7 +61,7 @@ func TestSlowReceiverDoesNotDelayTheEventsOfABulkDelete(t *testing.T) {
 			require.NoError(f, f.store.DeleteVideo(f.Context(), f.commitVersion(fmt.Sprint("video-", index)).ID))
 		}
 		_, postedCount := f.startHook(time.Second)
-		time.Sleep(maxEventDelay + 3*time.Second)
+		time.Sleep(maxEventDelay + 5*time.Second) // The slots double with each second.
 		require.EqualValues(f, videoCount, postedCount.Load())
 	})
 }
@@ -111,5 +111,29 @@ func TestBacklogIncludesTheEventsThatNoGatewayHasClaimed(t *testing.T) {
 		oldest, err := f.store.FindOldestNoticeTime(f.Context(), 0)
 		require.NoError(f, err)
 		require.WithinDuration(f, loggedAt, oldest, time.Second)
+	})
+}
+
+func TestReceiverWithOneWorkerIsNotOverloaded(t *testing.T) {
+	runWithPurgeFixture(t, 1, func(f *purgeFixture) {
+		const videoCount, serviceTime = 400, 100 * time.Millisecond
+		for index := range videoCount {
+			require.NoError(f, f.store.DeleteVideo(f.Context(), f.commitVersion(fmt.Sprint("video-", index)).ID))
+		}
+		var postedCount, maxDelay atomic.Int64
+		hook, worker := f.newHook(), make(chan struct{}, 1)
+		hook.client.Transport = handlerTransport{http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			arrivedAt := time.Now()
+			worker <- struct{}{}
+			time.Sleep(serviceTime)
+			postedCount.Add(1)
+			maxDelay.Store(max(maxDelay.Load(), int64(time.Since(arrivedAt))))
+			<-worker
+		})}
+		ctx, cancel := context.WithTimeout(f.Context(), maxEventDelay+2*videoCount*serviceTime)
+		defer cancel()
+		hook.Run(ctx)
+		require.Less(f, time.Duration(maxDelay.Load()), purgeTimeout)
+		require.EqualValues(f, videoCount, postedCount.Load())
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -24,11 +23,6 @@ const (
 	purgePollInterval = time.Second
 	purgeTimeout      = 10 * time.Second
 	maxRetryDelay     = 5 * time.Minute
-	// A gateway handles maxClaimCount notices at a time, divided among the shards, but at least maxBurstCount of each.
-	maxClaimCount = 512
-	// maxBurstCount bounds the posts of one shard that began within burstDuration and have no answer. Only a slow receiver thus gets more at a time.
-	maxBurstCount = 16
-	burstDuration = 50 * time.Millisecond
 )
 
 // PurgeHook posts each takedown to a URL, at least once. The notices are in the catalog, so any
@@ -41,13 +35,6 @@ type PurgeHook struct {
 	client    http.Client
 	// oldestNoticeTimes has the last result of FindOldestNoticeTime for each shard, in Unix seconds, or 0.
 	oldestNoticeTimes []atomic.Int64
-}
-
-// shardDeliveries bounds the notices of one shard that are in progress.
-type shardDeliveries struct {
-	shardIndex, slotCount int
-	slots, burst          *semaphore.Weighted
-	group                 *sync.WaitGroup
 }
 
 // NewPurgeHook also makes the takedowns of store write notices.
@@ -63,9 +50,8 @@ func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, onFai
 // Run delivers notices until ctx ends. The shards share nothing, so none delays another.
 func (h *PurgeHook) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	slotCount := max(maxClaimCount/h.catalog.ShardCount(), maxBurstCount)
 	for shardIndex := range h.catalog.ShardCount() {
-		deliveries := &shardDeliveries{shardIndex, slotCount, semaphore.NewWeighted(int64(slotCount)), semaphore.NewWeighted(maxBurstCount), &group}
+		deliveries := newShardDeliveries(shardIndex, h.catalog.ShardCount(), &group)
 		startLoop := func(task string, interval time.Duration, step func() error) {
 			group.Go(func() { h.repeatStep(ctx, task, shardIndex, interval, step) })
 		}
@@ -98,7 +84,7 @@ func getRetryDelay(attemptCount int) time.Duration {
 func (h *PurgeHook) publishPendingWrites(ctx context.Context, shardIndex int) error {
 	isPending, err := h.catalog.ListPendingVideos(ctx, shardIndex)
 	var publications errgroup.Group
-	publications.SetLimit(maxBurstCount)
+	publications.SetLimit(minSlotCount)
 	for id := range isPending {
 		publications.Go(func() error { return h.catalog.PublishPendingWrites(ctx, id) })
 	}
@@ -109,11 +95,12 @@ func (h *PurgeHook) publishPendingWrites(ctx context.Context, shardIndex int) er
 func (h *PurgeHook) claimLoggedNotices(ctx context.Context, deliveries *shardDeliveries) (err error) {
 	for hasMore := true; hasMore && deliveries.slots.Acquire(ctx, 1) == nil; {
 		slotCount := 1
-		for slotCount < deliveries.slotCount && deliveries.slots.TryAcquire(1) {
+		for deliveries.slots.TryAcquire(1) {
 			slotCount++
 		}
 		var notices []*catalog.PurgeNotice
 		notices, hasMore, err = h.catalog.ClaimLoggedNotices(ctx, deliveries.shardIndex, slotCount, getRetryDelay(1))
+		deliveries.hasBacklog.Store(len(notices) >= slotCount)
 		deliveries.slots.Release(int64(max(0, slotCount-len(notices))))
 		for index, notice := range notices {
 			if index < slotCount || deliveries.slots.Acquire(ctx, 1) == nil { // A write may have several.
@@ -127,14 +114,9 @@ func (h *PurgeHook) claimLoggedNotices(ctx context.Context, deliveries *shardDel
 // startDelivery releases one of the slots when it ends.
 func (h *PurgeHook) startDelivery(ctx context.Context, notice *catalog.PurgeNotice, deliveries *shardDeliveries) {
 	deliveries.group.Go(func() {
-		defer deliveries.slots.Release(1)
-		if deliveries.burst.Acquire(ctx, 1) != nil {
-			return
-		}
-		leaveBurst := sync.OnceFunc(func() { deliveries.burst.Release(1) })
-		defer leaveBurst()
-		defer time.AfterFunc(burstDuration, leaveBurst).Stop()
-		_ = h.handleNotice(ctx, notice) // After an error it becomes due again, and counts toward the backlog.
+		startedAt := time.Now()
+		err := h.handleNotice(ctx, notice) // After an error it becomes due again, and counts toward the backlog.
+		deliveries.releaseSlot(time.Since(startedAt), err)
 	})
 }
 
