@@ -10,7 +10,7 @@
 
 **Test.** `TestSignaturesAreValidByTheClusterTime`.
 
-**Still open.** A gateway whose clock is ahead refuses a form early, because versitygw checks the policy inside its handler. `TestFormIsValidUntilItsExpiryByTheClusterTime` is the expected failure. The `Date` of a response is also the wall clock's, which fasthttp does not let a handler set.
+**Still open.** A gateway whose clock is ahead refuses a form early, because versitygw checks the policy inside its handler. `TestFormIsValidUntilItsExpiryByTheClusterTime` is the expected failure. Responses have no `Date`, which would be the wall clock's ([s3_date_header_misleads_sdk](s3_date_header_misleads_sdk.md)).
 
 **Cost.** A second path for signatures, which runs only with a wrong clock.
 

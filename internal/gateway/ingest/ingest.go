@@ -218,7 +218,7 @@ func (u *upload) commit(ctx context.Context, request Request) (replaced *video.R
 		return err
 	})
 	switch {
-	case err == nil || errors.Is(err, video.ErrPreconditionFailed) || errors.Is(err, catalog.ErrStandby):
+	case err == nil || errors.Is(err, video.ErrPreconditionFailed) || errors.Is(err, catalog.ErrStandby) || errors.Is(err, video.ErrEmptyPeriod):
 		return replaced, err
 	case errors.Is(err, catalog.ErrUploadAborted):
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)

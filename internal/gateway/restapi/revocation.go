@@ -3,6 +3,7 @@ package restapi
 import (
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -18,8 +19,12 @@ func (s *Server) serveUntilRevocation(writer http.ResponseWriter, request *http.
 		}
 		return nil
 	}
+	body := &revocableBody{ReadCloser: request.Body, checkToken: checkToken}
 	ctx, stopWatching := s.Secrets.WatchAccess(request.Context(), checkToken, func() {
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Now()) // It fails only for a closed connection.
+		// Outside of a body, the deadline would fail the server's background read, and so cancel every later request of the connection.
+		if body.isReading.Load() {
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now()) // It fails only for a closed connection.
+		}
 	})
 	defer stopWatching()
 	if !isWriteMethod(request.Method) {
@@ -30,7 +35,7 @@ func (s *Server) serveUntilRevocation(writer http.ResponseWriter, request *http.
 	}
 	// The response to a write tells its outcome, so it is sent in any case.
 	if request = request.WithContext(ctx); request.ContentLength != 0 {
-		request.Body = &revocableBody{ReadCloser: request.Body, checkToken: checkToken}
+		request.Body = body
 	}
 	next.ServeHTTP(writer, request)
 }
@@ -46,13 +51,17 @@ func serveGuarded(writer http.ResponseWriter, request *http.Request, checkToken 
 type revocableBody struct {
 	io.ReadCloser
 	checkToken func() error
+	isReading  atomic.Bool
 }
 
 func (b *revocableBody) Read(destination []byte) (int, error) {
-	if err := b.checkToken(); err != nil { // The reader may have renewed the deadline that the revocation has set.
+	b.isReading.Store(true) // A revocation either finds this, or precedes the check.
+	if err := b.checkToken(); err != nil {
+		b.isReading.Store(false)
 		return 0, err
 	}
 	count, err := b.ReadCloser.Read(destination)
+	b.isReading.Store(false)
 	if err := b.checkToken(); err != nil {
 		return 0, err
 	}

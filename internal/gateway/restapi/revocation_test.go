@@ -2,6 +2,8 @@ package restapi
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -59,4 +61,38 @@ func TestRevocationEndsAWaitingRequestOfEveryRoute(t *testing.T) {
 	}
 	require.NoError(t, s.Secrets.Initialize())
 	requests.Wait()
+}
+
+func TestRevocationLeavesTheConnectionUsable(t *testing.T) {
+	created, err := credentials.Create(filepath.Join(t.TempDir(), "credentials"), 1, []credentials.Member{{Name: "m0", Address: "127.0.0.1:7100"}})
+	require.NoError(t, err)
+	tokens, err := created.ReadSecrets(credentials.TokensFile)
+	require.NoError(t, err)
+	s := &Server{Secrets: &secrets.Store{Credentials: created}, Catalog: &catalog.Catalog{}}
+	require.NoError(t, s.Secrets.Initialize())
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			assert.NoError(t, request.Context().Err())
+			return
+		}
+		s.serveUntilRevocation(writer, request, "", http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, err := io.ReadAll(request.Body)
+			for _, step := range []credentials.RotationStep{credentials.StepAdd, credentials.StepPromote, credentials.StepRetire} {
+				_, rotationErr := created.RotateSecrets(credentials.TokensFile, step)
+				err = errors.Join(err, rotationErr)
+			}
+			assert.NoError(t, errors.Join(err, s.Secrets.Initialize()))
+			<-request.Context().Done()
+			time.Sleep(100 * time.Millisecond) // The server's background read notices a deadline.
+		}))
+	}))
+	defer server.Close()
+	for _, method := range []string{http.MethodPut, http.MethodGet} {
+		request, err := http.NewRequestWithContext(t.Context(), method, server.URL, strings.NewReader("body"))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+tokens[0])
+		response, err := server.Client().Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
 }

@@ -23,9 +23,13 @@ import (
 
 const (
 	payloadHashOption = "x-amz-content-sha256"
-	// emptyCRC32 is that of no bytes. The SDK for JavaScript adds it to each URL that it presigns for a later body.
-	emptyCRC32 = "AAAAAA=="
 )
+
+// emptyChecksums are those of no bytes. The SDK for JavaScript adds one to each URL that it presigns for a later body.
+var emptyChecksums = map[utils.HashType]string{
+	utils.HashTypeCRC32: "AAAAAA==", utils.HashTypeCRC32C: "AAAAAA==", utils.HashTypeCRC64NVME: "AAAAAAAAAAA=",
+	utils.HashTypeSha1: "2jmj7l5rSw0yVb/vlWAYkK/YBwk=", utils.HashTypeSha256: "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=",
+}
 
 // prepareBody ends the header's timeout, and makes signed chunks need their final one.
 func prepareBody(request fiber.Ctx) error {
@@ -82,8 +86,10 @@ func (s *server) openBody(ctx, request context.Context, values options, decoded 
 	} else if err := s.checkSize(body.remainingBytes); err != nil {
 		return nil, err
 	}
-	if string(getRequest(request).QueryArgs().Peek(checksumPrefix+"crc32")) == emptyCRC32 && body.checksums[utils.HashTypeCRC32] == emptyCRC32 {
-		delete(body.checksums, utils.HashTypeCRC32)
+	for algorithm, empty := range emptyChecksums {
+		if string(getRequest(request).QueryArgs().Peek(checksumPrefix+string(algorithm))) == empty && body.checksums[algorithm] == empty {
+			delete(body.checksums, algorithm)
+		}
 	}
 	for algorithm, expected := range body.checksums {
 		err = cmp.Or(err, body.addCheck(algorithm, expected))

@@ -74,6 +74,7 @@ func Serve(ctx context.Context, socket net.Listener, config Config) error {
 	}
 	protocol := app.Server()
 	protocol.ReadTimeout, protocol.IdleTimeout, protocol.ErrorHandler = headerTimeout, idleTimeout, writeUnreadableRequest
+	protocol.NoDefaultDate = true // fasthttp can send only the wall clock's, which SDKs adopt for their signatures.
 	protocol.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
 		limited.RecordState(connection, http.ConnState(state)) // Both packages number the states alike.
 	}

@@ -117,3 +117,12 @@ func TestConnectionStatesHaveTheNumbersOfNetHTTP(t *testing.T) {
 		assert.Equal(t, http.ConnState(state).String(), state.String())
 	}
 }
+
+// The SDK for JavaScript signs its next request with the Date of a response.
+func TestNoResponseHasTheDateOfAWrongClock(t *testing.T) {
+	url, _ := startEndpoint(t, 20*time.Minute)
+	response, err := http.Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Empty(t, response.Header.Get("Date"))
+}

@@ -47,7 +47,7 @@ var statusByError = []struct {
 }
 
 func ToProblem(err error) *api.Problem {
-	if problem, found := errors.AsType[*api.Problem](err); found {
+	if problem, found := errors.AsType[*api.Problem](err); found && !errors.Is(err, ingest.ErrUnconfirmed) { // A refusal would deny that it may take effect.
 		return problem
 	}
 	for _, entry := range statusByError {

@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
@@ -129,6 +131,9 @@ func (u *upload) FinishUpload(ctx context.Context) error {
 	problem, found := errors.AsType[*api.Problem](u.ingestErr)
 	if !found {
 		return u.store.convertDiskError(u.ingestErr)
+	}
+	if problem.Status == http.StatusConflict && strings.Contains(problem.Detail, video.ErrEmptyPeriod.Error()) {
+		problem = api.NewProblem(http.StatusUnprocessableEntity, "%s", problem.Detail) // A tus client takes 409 for a wrong offset, and repeats the upload.
 	}
 	if problem.Status < http.StatusInternalServerError {
 		return errors.Join(convertProblem(problem), u.Terminate(ctx))
