@@ -3,6 +3,7 @@ package subtitle
 import (
 	"cmp"
 	"encoding/binary"
+	"regexp"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/format/media/mp4"
@@ -14,7 +15,11 @@ const timingLineBytes = 32
 
 const maxSettingsBytes = 1024
 
-var assReplacer = strings.NewReplacer(`\N`, "\n", `\n`, " ", `\h`, "\u00a0")
+var (
+	assReplacer = strings.NewReplacer(`\N`, "\n", `\n`, " ", `\h`, "\u00a0")
+	// assBlockPattern matches an escaped brace, a drawing, or a block of overrides and comments, which ends at the first closing brace.
+	assBlockPattern = regexp.MustCompile(`\\([{}])|\{[^}]*\\[pP][1-9][^}]*\}[^{]*|\{[^}]*\}`)
+)
 
 // Converter makes one WebVTT file of the samples or segments of a text track.
 type Converter struct {
@@ -58,7 +63,7 @@ func (c *Converter) AddSamples(t *track.Track, source *track.Reader) bool {
 				addCue(settings, newlineReplacer.Replace(payload))
 			}
 		default:
-			addCue("", decodeSample(t.Codec, data))
+			addCue("", decodeSample(t.Codec, data, source.IsLegacy))
 		}
 		time += int64(sample.Duration)
 	}
@@ -84,7 +89,7 @@ func (c *Converter) AddFile(source *track.Reader) bool {
 func (c *Converter) FormatFile() []byte { return formatCues(c.preamble.String(), c.cues) }
 
 // decodeSample returns the payload of a cue.
-func decodeSample(codec string, data []byte) string {
+func decodeSample(codec string, data []byte, isLegacy bool) string {
 	switch codec {
 	case "tx3g":
 		if len(data) < 2 {
@@ -93,7 +98,11 @@ func decodeSample(codec string, data []byte) string {
 		data = data[2:min(len(data), 2+int(binary.BigEndian.Uint16(data)))]
 	case "S_TEXT/ASS", "S_TEXT/SSA":
 		fields := strings.SplitN(decodeText(data), ",", 9)
-		return escapeText(assReplacer.Replace(fields[len(fields)-1]))
+		text := fields[len(fields)-1]
+		if !isLegacy {
+			text = assBlockPattern.ReplaceAllString(text, "$1")
+		}
+		return escapeText(assReplacer.Replace(text))
 	}
 	return escapeText(decodeText(data))
 }

@@ -77,9 +77,23 @@ func FuzzSampleBecomesOneCue(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = ConvertFile(data)
 		for _, codec := range []string{"tx3g", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES"} {
-			cue := string(appendCue(nil, cue{endSeconds: 1, settings: string(data), payload: decodeSample(codec, data)}))
+			cue := string(appendCue(nil, cue{endSeconds: 1, settings: string(data), payload: decodeSample(codec, data, false)}))
 			require.LessOrEqual(t, strings.Count(cue, "-->"), 1)
 			require.NotContains(t, cue, "\n\n")
 		}
 	})
+}
+
+func TestASSBlocksAreHidden(t *testing.T) {
+	for text, expected := range map[string]string{
+		`Hello{note: check this line} there`: "Hello there",
+		`{=3}{\pos(1,2)}S{*\c&H00FF00&}ign`:  "Sign",
+		`a{}b{c\Nd}\Ne`:                      "ab\ne",
+		`a{b{c}d}`:                           "ad}",
+		`{x\p1}m 0 0 l 1 1{\p0}a`:            "a",
+		`\{a\} {b`:                           "{a} {b",
+	} {
+		require.Equal(t, expected, decodeSample("S_TEXT/ASS", []byte("0,0,Default,,0,0,0,,"+text), false), text)
+	}
+	require.Equal(t, "{a}", decodeSample("S_TEXT/UTF8", []byte("{a}"), false))
 }
