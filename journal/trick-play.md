@@ -16,7 +16,7 @@ Only the last was built.
 | **Derive each picture from the start of its segment** | The playlist needs only durations. The gateway reads data fragment 0, finds the sample's size in the `moof` box, reads the other fragments that it spans, and writes a new header. Block checksums verify them. |
 
 There is one picture for each segment. The manifest does not tell an open GOP from a cut within a GOP, so neither gets trick play.
-`BANDWIDTH` is a quarter of the variant's, an estimate. Pictures are cached forever under URLs that do not name the release, so a test pins their bytes.
+`BANDWIDTH` is the variant's, an upper bound. Pictures are cached forever under URLs that do not name the release, so a test pins their bytes.
 In MPEG-TS the first design took one PES packet for one picture. A model-run attack found muxers' split pictures truncated, so the end is now found by NAL units, which also covers two fields.
 A start announces them only at format level 5, because a gateway of v0.7.0 answers 403. Checked in a rolling upgrade with videos that v0.7.0 had stored.
 

@@ -108,7 +108,6 @@ func newTrickModeSet(main *adaptationSet, id int) *adaptationSet {
 		template := *representation.Template
 		template.MediaTemplate = trickplay.DerivePath(template.MediaTemplate)
 		representation.ID, representation.Template = "trick"+representation.ID, &template
-		representation.Bandwidth = uint32(trickplay.EstimateBitrate(int(representation.Bandwidth)))
 		representation.MaxPlayoutRate, representation.CodingDependency = maxPlayoutRate, "false"
 		set.Representations = append(set.Representations, representation)
 	}

@@ -100,3 +100,15 @@ func TestPictureOfATransportStreamEndsWithItsFrame(t *testing.T) {
 		assert.Equal(t, buildPackets(test.expected), picture, name)
 	}
 }
+
+func TestIFrameBandwidthCoversSegmentsOfOneKeyframe(t *testing.T) {
+	slides := newVideoTrack(0)
+	slides.sampleCount, slides.sampleBytes, slides.sampleMillis, slides.gop = 3, 50_000, 4000, 1
+	stored := storeBytes(t, buildMP4(slides))
+	picture, err := stored.deriveResource(t, "0/keyframe-0.m4s", 1<<20)
+	require.NoError(t, err)
+	var bitrate int
+	_, err = fmt.Sscanf(string(trickplay.RenderTags(stored.Manifest, "")), "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%d", &bitrate)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, bitrate, 8*len(picture)/4)
+}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/format/hls"
@@ -16,12 +15,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
-const (
-	// namePrefix precedes the name of the playlist or segment from which a resource is derived.
-	namePrefix = "keyframe-"
-	// bitrateDivisor estimates a keyframe's share of its segment, which the manifest does not store.
-	bitrateDivisor = 4
-)
+// namePrefix precedes the name of the playlist or segment from which a resource is derived.
+const namePrefix = "keyframe-"
 
 // ListVariants returns the variants of m that have trick play, one for each media playlist.
 func ListVariants(m *manifest.Manifest) (variants []hls.Reference) {
@@ -50,14 +45,11 @@ func DerivePath(sourcePath string) string {
 	return directory + namePrefix + name
 }
 
-// EstimateBitrate returns the bit/s of a variant's pictures at normal speed.
-func EstimateBitrate(variantBitrate int) int { return variantBitrate/bitrateDivisor + 1 }
-
 // RenderTags returns the lines that add the I-frame playlists to hls.RenderMultivariant(m, uriPrefix).
 func RenderTags(m *manifest.Manifest, uriPrefix string) (tags []byte) {
 	for _, variant := range ListVariants(m) {
-		bitrate, _ := strconv.Atoi(variant.GetAttribute("BANDWIDTH"))
-		tags = fmt.Appendf(tags, "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%s", EstimateBitrate(bitrate), variant.GetAttribute("RESOLUTION"))
+		// The manifest does not store the sizes of keyframes, and that of a still picture is nearly its whole segment.
+		tags = fmt.Appendf(tags, "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%s,RESOLUTION=%s", variant.GetAttribute("BANDWIDTH"), variant.GetAttribute("RESOLUTION"))
 		// Shaka Player would stall on pictures in a buffer that also needs audio. It ignores a playlist without CODECS.
 		videoCodec, _, hasAudio := strings.Cut(variant.GetAttribute("CODECS"), ",")
 		if isMuxed := hasAudio && m.Format == manifest.FormatMPEGTS; videoCodec != "" && !isMuxed {
