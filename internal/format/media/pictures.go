@@ -14,6 +14,10 @@ func declareVideo(template *manifest.Manifest, t *track.Track) {
 		movie.WarnAboutOpenGOP(t)
 		template.HasDependentSegments = true
 	}
+	if t.Signals.LacksParameterSets {
+		movie.AddWarning("%s changes its parameter sets and does not repeat them, so a seek may fail; convert it with: %s", t, track.TranscodeCommand)
+		template.HasDependentSegments = true
+	}
 	template.Warnings = movie.Warnings
 }
 

@@ -74,7 +74,6 @@ func (s *stream) readLeadingUnits(units []byte) pictureType {
 // readSPS describes the codec by the first valid SPS.
 func (s *stream) readSPS(unit []byte) {
 	if s.firstSPS != nil {
-		s.hasOtherSPS = !bytes.Equal(unit, s.firstSPS)
 		return
 	}
 	sequence := s.getSyntax().ParseSPS(unit)

@@ -34,9 +34,6 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 	for _, served := range s.streams {
 		served.StartTime = subtractTimes(served.StartTime, s.leading.firstTime)
 	}
-	if s.hasStaleConfig {
-		s.AddWarning("%s changes its parameter sets and does not repeat them, so a seek may fail; convert it with: %s", s.video.Track, track.TranscodeCommand)
-	}
 	if s.audio != nil && s.audio.frames.hasFormatChange {
 		s.AddWarning("%s changes its sample rate or channels, and playback may fail there; convert it with: %s", s.audio.Track, track.AudioCommand)
 	}

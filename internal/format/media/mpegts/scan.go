@@ -64,11 +64,11 @@ type stream struct {
 	scannedBytes int
 	start        position
 	isClassified bool
-	// hasParameterSets describes the last classified picture, and hasOtherSPS the last SPS.
-	hasParameterSets, hasOtherSPS bool
-	firstSPS                      []byte
-	frames                        frameSplitter
-	continuity                    continuityState
+	// hasParameterSets describes the last classified picture.
+	hasParameterSets bool
+	firstSPS         []byte
+	frames           frameSplitter
+	continuity       continuityState
 	pictureCounter
 	// collector is nil in Scan.
 	collector *sampleCollector
@@ -95,8 +95,7 @@ type scanner struct {
 	hasKeyframe       bool
 	isCutInGOP        bool
 	// isIrregular is set once players cannot play the segments as they are. See ErrIrregular.
-	isIrregular    bool
-	hasStaleConfig bool
+	isIrregular bool
 	// These and damaged frames are the reasons for Index.NeedsRepair.
 	hasLateStream, hasDuplicates, hasPictureGap bool
 	// lookaheadEnd is the offset at which the last search for audio after a possible join ended.
@@ -262,7 +261,7 @@ func (s *scanner) handleKeyframe() {
 		if s.video.firstSPS == nil {
 			return // It cannot be decoded.
 		}
-		s.isIrregular, s.hasStaleConfig = true, s.hasStaleConfig || s.video.hasOtherSPS
+		s.isIrregular = true
 	}
 	if !s.hasKeyframe && len(s.boundaries) == 1 {
 		s.leading.firstKeyframeDelay = s.leading.delay

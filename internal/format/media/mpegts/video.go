@@ -99,6 +99,7 @@ func (c *sampleCollector) startPicture(sliceStart int) error {
 		return nil
 	}
 	picture := max(pictureTypes[video.getSyntax().ClassifyUnit(slice[0])], video.readLeadingUnits(p.pending[start:sliceStart]))
+	video.Signals.FinishPicture(picture >= pictureOpenKeyframe)
 	if picture >= pictureOpenKeyframe {
 		video.Signals.HasOpenGOP = video.Signals.HasOpenGOP || picture == pictureOpenKeyframe && video.firstSPS != nil
 		c.scanner.handleKeyframe()

@@ -18,15 +18,18 @@ func (t *Track) InspectPictures(ctx context.Context, source *Reader) error {
 	if !found || t.Signals.IsComplete {
 		return nil
 	}
-	if configured := syntax.parseConfig(t.Config)[RoleSPS]; len(configured) > 0 {
-		t.Signals.sequences.add(syntax, configured[0])
+	configured := syntax.parseConfig(t.Config)
+	if len(configured[RoleSPS]) > 0 {
+		t.Signals.sequences.add(syntax, configured[RoleSPS][0])
 	}
+	t.Signals.parameterChanges.readConfig(configured)
 	reader := t.OpenSamples(source)
 	for _, sample := range t.Samples {
 		for role, nalUnit := range t.ListLeadingUnits(reader, sample) {
 			t.Signals.ReadUnit(syntax, role, nalUnit)
 			t.Signals.HasOpenGOP = t.Signals.HasOpenGOP || sample.IsSync && role.IsSlice() && role != RoleKeyframeSlice
 		}
+		t.Signals.FinishPicture(sample.IsSync)
 		if err := cmp.Or(reader.Err(), ctx.Err()); err != nil {
 			return err
 		}

@@ -20,17 +20,23 @@ type VideoSignals struct {
 	IsComplete bool
 	// HasOpenGOP is true if a sync sample of H.264 or HEVC is not an IDR picture.
 	HasOpenGOP bool
+	// LacksParameterSets is true if a keyframe does not repeat a parameter set that has changed.
+	LacksParameterSets bool
 	// CaptionChannels are the sorted INSTREAM-ID values of the embedded captions.
 	CaptionChannels []string
 	videoRange      string
 	// usesSecondChannel is the state of each CEA-608 field.
 	usesSecondChannel [2]bool
 	sequences         sequenceSummary
+	parameterChanges  parameterChanges
 }
 
-// ReadUnit examines an SPS or SEI unit, and reports whether it is an H.264 recovery point.
+// ReadUnit examines a parameter set or an SEI unit, and reports whether it is an H.264 recovery point.
 func (v *VideoSignals) ReadUnit(syntax Syntax, role UnitRole, nalUnit []byte) (isRecoveryPoint bool) {
 	const registeredUserData, recoveryPoint, alternativeTransfer = 4, 6, 147
+	if role.IsParameterSet() {
+		v.parameterChanges.add(role, nalUnit)
+	}
 	if role == RoleSPS {
 		v.readSPS(syntax, nalUnit)
 	}
