@@ -30,7 +30,7 @@ They are in different logs, so each must find the other. The deletion marks the 
 - A deletion of a bucket writes two packs, and reads each of its directories.
 - A retained version with over 16 objects keeps one pack. A log with uncommitted changes keeps one empty pack.
 - A GET from the trash reads the manifest, and looks the video up once a second.
-- Keys in the trash and snapshots of retained versions need format level 6. Earlier commits have lost their snapshots, so a rollback to one lists no keys, and its delete gets 409.
+- Keys in the trash and snapshots of retained versions need format level 6. Earlier commits have lost their snapshots, so a rollback to one lists no keys, and its delete gets 409 ([open](bugs/s3_rollback_to_old_version_omits_keys.md)).
 
 ## Test
 

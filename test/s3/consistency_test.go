@@ -26,6 +26,8 @@ func TestKeysAndVideosAgree(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"RepeatedCalls": h.testRepeatedCalls, "CommitOptions": h.testCommitOptions, "MediaPlaylistBesideMPD": h.testMediaPlaylistBesideMPD,
 		"CommitOverTrash": h.testCommitOverTrash, "WithdrawnCommit": h.testWithdrawnCommit, "DownloadAcrossMoves": h.testDownloadAcrossMoves,
+		"LastPartOfTitle": h.testLastPartOfTitle, "MisplacedCommitKey": h.testMisplacedCommitKey, "ContentEncoding": h.testContentEncoding,
+		"DelayedCommit":     h.testDelayedCommit,
 		"ContinuationToken": h.testContinuationToken, "OverwrittenCompletion": h.testOverwrittenCompletion,
 		"PutAndDeleteBucket": h.testPutAndDeleteBucket, "StagedDeletions": h.testStagedDeletions, "QuotaOfLiveObjects": h.testQuotaOfLiveObjects,
 	} {

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/gateway/restapi"
 )
 
@@ -125,6 +126,44 @@ func TestPausedGateway(t *testing.T) {
 		statusLine, err := bufio.NewReader(connection).ReadString('\n')
 		require.NoError(t, err)
 		require.False(t, hasVideo(t, "abandoned"), statusLine)
+	})
+
+	t.Run("CommitsThatFollowAPause", func(t *testing.T) {
+		var prefixes []string
+		runDuringPause(t, func() {
+			time.Sleep(restapi.MinRequestPause + time.Second)
+			prefixes = []string{stagePackage(t, "resumed-0"), stagePackage(t, "resumed-1")}
+		})
+		require.NoError(t, putObject(t, h.endpoints[1], prefixes[0]+"_COMMIT", nil))
+		status, body := sendRequest(t, http.MethodPost, h.Gateways[1]+"/v1/buckets/media/commit", h.Token, fmt.Appendf(nil, `{"prefix": %q}`, prefixes[1]))
+		require.Equal(t, http.StatusOK, status, body)
+	})
+
+	// The delete of the staged part finds the committed one, and logs its deletion after that one's. Its token cannot delete the video.
+	t.Run("InterruptedDeleteOfATitle", func(t *testing.T) {
+		const prefix = "vod/interrupted/"
+		token, _ := h.addUploadToken(t, "uploader")
+		require.NoError(t, putObject(t, h.endpoints[0], prefix+"committed.mp4", media.GenerateDemo()))
+		h.commitPrefix(t, prefix)
+		require.NoError(t, putObject(t, h.endpoints[0], prefix+"staged.mp4", []byte("part")))
+		uploader := h.connect(t, 1, token)
+		require.Eventually(t, func() bool {
+			_, err := uploader.StatObject(t.Context(), bucket, prefix+"staged.mp4", minio.StatObjectOptions{})
+			return err == nil
+		}, waitTimeout, pollInterval)
+		h.Kill("storage-0")
+		result := make(chan error, 1)
+		go func() {
+			result <- uploader.RemoveObject(t.Context(), bucket, prefix+"staged.mp4", minio.RemoveObjectOptions{})
+		}()
+		time.Sleep(2 * time.Second)
+		runDuringPause(t, func() {
+			require.NoError(t, h.Restart("storage-0"))
+			h.removeObject(t, prefix+"committed.mp4")
+		})
+		requireCode(t, "AccessDenied", <-result)
+		hasKeys := len(listObjects(t, h.endpoints[0], prefix)) > 0
+		require.Equal(t, hasKeys, hasVideo(t, "interrupted"), "whether the video exists, as a key does")
 	})
 
 	t.Run("PutAndDeleteDuringAPut", func(t *testing.T) {

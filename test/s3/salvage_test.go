@@ -51,7 +51,7 @@ func (h *harness) addStorageNodes(t *testing.T, count int) (names []string) {
 	return names
 }
 
-// loseWrites runs write while only 12 added nodes are up, and rebuilds the catalog without them.
+// loseWrites runs write while only 12 added nodes are up, and rebuilds the catalog without them. Gateway 0 keeps running.
 func (h *harness) loseWrites(t *testing.T, write func()) (lost []string) {
 	survivors := h.ListNames(cluster.RoleStorage)
 	lost = h.addStorageNodes(t, 12)
@@ -60,7 +60,7 @@ func (h *harness) loseWrites(t *testing.T, write func()) (lost []string) {
 	}
 	h.waitForStorageNodes(t, api.NodeUp, lost)
 	write()
-	h.startNodes(t, slices.DeleteFunc(h.ReplaceCatalog(t, ""), func(name string) bool { return slices.Contains(lost, name) }))
+	h.startNodes(t, slices.DeleteFunc(h.ReplaceCatalog(t, "", "gateway-0"), func(name string) bool { return slices.Contains(lost, name) }))
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		output, err := h.RunCatalogCommand(t, "declare-lost", append(lost, "--accept-data-loss")...)
 		require.NoError(collect, err, output)
@@ -84,6 +84,7 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 	}
 	putKeys("before", "vod/earlier/kept.ts", "vod/earlier/replaced.ts", "vod/earlier/deleted.ts")
 	listObjects(t, h.endpoints[0], "")
+	recovered := maps.Clone(expected)
 	lost := h.loseWrites(t, func() {
 		// These read no stored pack: the gateway has the logs in its memory.
 		putKeys("lost", "vod/earlier/replaced.ts", "vod/earlier/rewritten.ts", "vod/new/1.ts", "vod/untouched/1.ts")
@@ -96,6 +97,10 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 		h.commitPrefix(t, "vod/committed/")
 		maps.Copy(expected, committed)
 	})
+	requireObjects(t, h.endpoints[0], "", recovered)
+	hasLostBucket, err := h.endpoints[0].BucketExists(t.Context(), "added")
+	require.NoError(t, err)
+	require.False(t, hasLostBucket)
 	putKeys("later", "vod/earlier/rewritten.ts", "vod/new/2.ts")
 	listObjects(t, h.endpoints[1], "") // The gateway caches the logs.
 	h.startNodes(t, lost)

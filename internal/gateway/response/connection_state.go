@@ -2,6 +2,7 @@ package response
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
@@ -13,6 +14,11 @@ type Connection struct{ connection *nonblock.Conn }
 func GetConnection(ctx context.Context) Connection {
 	connection, _ := ctx.Value(connectionKey{}).(*nonblock.Conn)
 	return Connection{connection}
+}
+
+// GetSocket returns false for an unknown connection.
+func (c Connection) GetSocket() (socket syscall.Conn, isKnown bool) {
+	return c.connection, c.connection != nil
 }
 
 // IsClosed reports whether the server has closed the connection, as it does once the client has.

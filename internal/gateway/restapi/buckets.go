@@ -10,9 +10,11 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/gateway/staging"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/pause"
 )
 
 // writeBucketResult writes result, or the status 204 if it is nil.
@@ -99,6 +101,10 @@ func (s *Server) commitPrefix(writer http.ResponseWriter, request *http.Request)
 			return err
 		}
 		ctx := context.WithoutCancel(request.Context()) // A client that has timed out finds the result when it repeats the request.
+		// The socket of HTTP/2 also receives later requests.
+		if socket, isKnown := response.GetConnection(ctx).GetSocket(); isKnown && request.ProtoMajor == 1 {
+			ctx = pause.WithSocket(ctx, socket)
+		}
 		record, isUnchanged, err := s.Staging.Commit(ctx, bucket, commit)
 		if err == nil && isUnchanged && catalog.GetAttempt(ctx) != nil {
 			service.SetStoredBody(ctx, record)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/versity/versitygw/auth"
@@ -17,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/secrets"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -78,7 +80,8 @@ func runWrite[T any](s *server, request context.Context, scopes []credentials.Sc
 		return result, s.translateError(err)
 	}
 	actor := video.Actor{TokenName: holder.Name, Address: getRequest(request).RemoteIP().String()}
-	ctx, stopWatching := s.Secrets.WatchAccess(catalog.WithActor(s.ctx, actor), func() error {
+	ctx := pause.WithSocket(catalog.WithActor(s.ctx, actor), findConnection(connection).Conn.(syscall.Conn))
+	ctx, stopWatching := s.Secrets.WatchAccess(ctx, func() error {
 		_, err := s.checkAccessKey(accessKeyID, scopes)
 		return err
 	}, func() { _ = connection.SetReadDeadline(time.Now()) }) // It fails only for a closed connection.

@@ -80,7 +80,7 @@ func (s *Store) commit(ctx context.Context, bucket string, request api.CommitReq
 	if err := s.CheckWritable(ctx); err != nil {
 		return nil, false, err
 	}
-	checkPause := s.startPauseCheck()
+	checkPause := s.startPauseCheck(ctx)
 	d, err := s.getRootDirectory(ctx, bucket, request.Prefix)
 	if err != nil {
 		return nil, false, err
@@ -118,8 +118,8 @@ func (s *Store) commit(ctx context.Context, bucket string, request api.CommitReq
 }
 
 // startPauseCheck returns the check that a commit includes no change that may have followed it. Its client may have left a paused gateway long ago.
-func (s *Store) startPauseCheck() func(lastChangedAt time.Time) error {
-	startedAt, inputDelay := s.Pauses.Now(), s.Pauses.GetMaxInputDelay()
+func (s *Store) startPauseCheck(ctx context.Context) func(lastChangedAt time.Time) error {
+	startedAt, inputDelay := s.Pauses.Now(), s.Pauses.GetRequestDelay(ctx)
 	arrivedAt := s.Videos.Catalog.Now().Add(-inputDelay).Truncate(time.Second)
 	return func(lastChangedAt time.Time) error {
 		if wasPaused := inputDelay > 0 || s.Pauses.Now().GetPausedTimeSince(startedAt) > 0; !wasPaused || lastChangedAt.Before(arrivedAt) {
@@ -260,8 +260,10 @@ func layOutArchive(root string, objects []*Object) (*archiveLayout, error) {
 	layout := &archiveLayout{headers: map[int64][]byte{}, offsets: make([]int64, len(objects))}
 	for index, object := range objects {
 		name := strings.TrimPrefix(object.Key, root)
-		if isDirectory := strings.HasSuffix(object.Key, "/"); isDirectory && object.Size == 0 {
+		if !object.isFile() {
 			continue
+		} else if err := object.checkContentCoding(); err != nil {
+			return nil, err
 		} else if slices.ContainsFunc(strings.Split(name, "/"), func(segment string) bool { return segment == "" || segment == "." || segment == ".." }) {
 			return nil, api.NewProblem(http.StatusUnprocessableEntity, "key %q has an empty segment or a dot segment, so it is no file name", object.Key)
 		}

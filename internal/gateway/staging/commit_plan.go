@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -64,7 +63,7 @@ func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline
 		plan.refusal = newWithdrawalProblem(d)
 	case len(losses) > 0:
 		plan.refusal = newLostWriteProblem(d, losses)
-	case len(plan.next.Objects) == 0:
+	case !slices.ContainsFunc(plan.next.Objects, (*Object).isFile):
 		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no object under %q", d.bucket, d.root)
 	case v.isTrashed() && !hasChanges:
 		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no new object under %q, whose video is in the trash: undelete it, or write its entry again", d.bucket, d.root)
@@ -75,7 +74,7 @@ func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline
 	}
 	plan.checkWithdrawal = func(v *view, prepared *snapshot) error {
 		// An empty log is erased, and the next one starts later.
-		if baseline.isWithdrawn(v) || max(v.Start, v.DiscardedAt) > prepared.Position || v.lacksAnyKey(prepared.EntryKeys) || v.isEmpty() {
+		if baseline.isWithdrawn(v) || max(v.Start, v.DiscardedAt) > prepared.Position || v.lacksAnyKey(prepared.EntryKeys) || v.lacksContent(prepared, nil) {
 			return newWithdrawalProblem(d)
 		} else if losses := v.listLostWrites(); len(losses) > 0 {
 			return newLostWriteProblem(d, losses)
@@ -118,14 +117,15 @@ type commitBaseline struct {
 	deletionOrder uint64
 	position      position
 	hasObjects    bool
+	hasMedia      bool
 	playlistKeys  []string
 }
 
 func (v *view) newCommitBaseline() commitBaseline {
-	baseline := commitBaseline{deletionOrder: v.DeletionOrder, position: v.Position}
+	baseline := commitBaseline{deletionOrder: v.DeletionOrder, position: v.Position, hasMedia: v.hasObject((*Object).isMediaOrPlaylist, nil)}
 	for _, object := range v.listObjects() {
 		baseline.hasObjects = true
-		if hasExtension(object.Key, ".m3u8") || hasExtension(object.Key, ".mpd") {
+		if object.isPlaylist() {
 			baseline.playlistKeys = append(baseline.playlistKeys, object.Key)
 		}
 	}
@@ -133,10 +133,9 @@ func (v *view) newCommitBaseline() commitBaseline {
 }
 
 func (b commitBaseline) isWithdrawn(v *view) bool {
-	return v.DeletionOrder != b.deletionOrder || b.hasObjects && (max(v.Start, v.DiscardedAt) > b.position || v.lacksAnyKey(b.playlistKeys) || v.isEmpty())
+	hasLostMedia := b.hasMedia && !v.hasObject((*Object).isMediaOrPlaylist, nil)
+	return v.DeletionOrder != b.deletionOrder || hasLostMedia || b.hasObjects && (max(v.Start, v.DiscardedAt) > b.position || v.lacksAnyKey(b.playlistKeys) || v.isEmpty())
 }
-
-func hasExtension(key, extension string) bool { return strings.EqualFold(path.Ext(key), extension) }
 
 func (v *view) lacksAnyKey(keys []string) bool {
 	return slices.ContainsFunc(keys, func(key string) bool { return v.findObject(key) == nil })

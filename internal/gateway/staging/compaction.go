@@ -1,8 +1,10 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -56,6 +58,7 @@ type compaction struct {
 	// visibleVersion is that of view.committed.
 	visibleVersion      video.Version
 	isEmpty, hasChanges bool
+	interruptedDeletion *deletion
 }
 
 func (c *compaction) needsPack(version video.Version, packPosition position) bool {
@@ -75,6 +78,7 @@ func (c *compaction) applyOperation(kind operationKind, version video.Version) {
 func (v *view) planCompaction() *compaction {
 	planned := &compaction{checkpoint: v.clone(), isReferenced: map[video.Version]bool{}, visibleVersion: v.committed.Version}
 	planned.checkpoint.unloadArchives()
+	planned.interruptedDeletion = v.findInterruptedDeletion()
 	if !v.committed.IsReleased && (v.isCurrent || v.isTrashed()) {
 		planned.applyOperation(releaseSnapshot, v.committed.Version)
 	}
@@ -123,11 +127,29 @@ func (s *Store) readCompaction(ctx context.Context, d directory) (*compaction, e
 	return planned, nil
 }
 
+// startHistoryCheck returns a check that fails once the catalog may have lost packs of id, which a planned checkpoint could reference.
+func (s *Store) startHistoryCheck(ctx context.Context, id string) (func(context.Context) error, error) {
+	expected, err := s.Videos.Catalog.GetHistoryID(ctx, id)
+	return func(ctx context.Context) error {
+		actual, err := s.Videos.Catalog.GetHistoryID(ctx, id)
+		if err == nil && actual != expected {
+			return fmt.Errorf("%w: the catalog was recovered during the compaction of %q", video.ErrPreconditionFailed, id)
+		}
+		return err
+	}, err
+}
+
 // compact stores a checkpoint, and starts the removal of the earlier packs that it does not reference.
 func (s *Store) compact(ctx context.Context, d directory) error {
 	id, ctx := d.getLogID(), catalog.WithAttempt(ctx, nil)
+	confirmHistory, err := s.startHistoryCheck(ctx, id)
+	if err != nil {
+		return err
+	}
 	planned, err := s.readCompaction(ctx, d)
 	if err != nil {
+		return err
+	} else if err := s.completeDeletion(ctx, d, planned.interruptedDeletion); err != nil {
 		return err
 	}
 	records, erased, err := s.listPacks(ctx, id)
@@ -154,13 +176,13 @@ func (s *Store) compact(ctx context.Context, d directory) error {
 		return nil
 	}
 	for _, operations := range packs {
-		if err := s.appendRemoval(s.ctx, d, operations...); err != nil {
+		if err := s.appendOnce(s.ctx, packRequest{queueKey: queueKey{directory: d, isRemoval: true}, confirm: confirmHistory}, operations...); err != nil {
 			return err
 		}
 	}
 	go func() {
 		records, _, err := s.listPacks(s.ctx, id) // The former head has become a retained version.
-		if err == nil {
+		if err = cmp.Or(err, confirmHistory(s.ctx)); err == nil {
 			err = s.Videos.Catalog.PurgeVersions(s.ctx, slices.DeleteFunc(records, isNeeded)...)
 		}
 		s.logCompactionError(d, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
 // DeleteObjects returns the error of each key that is not deleted. Keys of a video's current version need mayDeleteVideos.
@@ -122,20 +123,51 @@ func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned 
 		}
 		planned.affectsVideo = planned.affectsVideo || v.findCommitted(key) != nil
 	}
-	// The last object of a video without an entry counts as one.
-	losesAll := v.isEmptyWithout(isListed)
 	for _, candidate := range v.Snapshots {
 		entryIndex := slices.IndexFunc(keys, candidate.isEntry)
-		if entryIndex < 0 && !losesAll {
+		isVisible := candidate == v.committed && v.isCurrent
+		if !isVisible && candidate.IsReleased || entryIndex < 0 && !v.lacksContent(candidate, isListed) {
 			continue
-		} else if candidate == v.committed && v.isCurrent {
-			planned.deletesVideo, planned.precondition = true, v.getPrecondition()
-			planned.objectDelete = video.ObjectDelete{Key: keys[max(0, entryIndex)], PreviousOrder: v.DeletionOrder}
-		} else if !candidate.IsReleased && !d.isSingleFile() {
+		} else if isVisible {
+			planned.addVideoDelete(v, keys[max(0, entryIndex)])
+		} else if !d.isSingleFile() {
 			planned.pendingCommits = append(planned.pendingCommits, video.Reference{ID: d.videoID, Version: candidate.Version})
 		}
 	}
 	return planned
+}
+
+func (d *deletion) addVideoDelete(v *view, key string) {
+	d.deletesVideo, d.precondition = true, v.getPrecondition()
+	d.objectDelete = video.ObjectDelete{Key: key, PreviousOrder: v.DeletionOrder}
+}
+
+// findInterruptedDeletion returns nil unless deletions since the video's last write have left it without content.
+// Concurrent deletes each see the other's object, so the last of them deletes the video only after its pack, and may fail before that.
+func (v *view) findInterruptedDeletion() *deletion {
+	if !v.isCurrent || !v.lacksContent(v.committed, nil) {
+		return nil
+	}
+	for key, staged := range v.Staged {
+		if staged.IsDeleted && staged.VideoOrder >= v.GetLastOrder() {
+			planned := &deletion{}
+			planned.addVideoDelete(v, key)
+			return planned
+		}
+	}
+	return nil
+}
+
+// completeDeletion takes the result of findInterruptedDeletion. It yields to any other write of the video.
+func (s *Store) completeDeletion(ctx context.Context, d directory, interrupted *deletion) error {
+	if interrupted == nil {
+		return nil
+	}
+	err := s.deleteVideo(catalog.WithActor(ctx, video.Actor{}), d, interrupted)
+	if errors.Is(err, video.ErrPreconditionFailed) || errors.Is(err, kv.ErrNotFound) || errors.Is(err, catalog.ErrStandby) {
+		return nil
+	}
+	return err
 }
 
 // deleteKeys plans again after each step. The delete of the video comes first, because it needs no pack.

@@ -85,13 +85,18 @@ func (s *Store) listEntries(ctx context.Context, bucketName string, query Query,
 		group, ctx := errgroup.WithContext(ctx)
 		for index, d := range directories {
 			group.Go(func() (err error) {
+				var interrupted *deletion
 				results[index], err = readView(ctx, s, d, func(v *view) []entry {
 					if len(v.Snapshots) > 0 && !v.isCurrent && len(v.Uploads) == 0 && v.isEmpty() {
 						s.scheduleCompaction(d) // Nothing else tells that the video has left the trash.
 					}
+					interrupted = v.findInterruptedDeletion()
 					return query.groupObjects(list(v))
 				})
-				return err
+				if err != nil {
+					return err
+				}
+				return s.completeDeletion(ctx, d, interrupted) // The client finds no key whose delete it could repeat.
 			})
 		}
 		err := group.Wait()

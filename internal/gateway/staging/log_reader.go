@@ -46,6 +46,9 @@ func getPosition(record *video.Record) position { return position(record.Created
 
 func getStart(record *video.Record) position { return position(record.FirstCreatedAt.UnixNano()) }
 
+// logKey gives a log another cachedLog once the catalog may have lost packs.
+type logKey struct{ id, historyID string }
+
 // cachedLog is the state of a log at some position.
 type cachedLog struct {
 	mutex sync.Mutex
@@ -56,20 +59,29 @@ type cachedLog struct {
 	entryCount  atomic.Int64
 }
 
-func (s *Store) getCachedLog(id string) *cachedLog {
-	log, _ := s.logs.SetIfAbsent(id, &cachedLog{state: newState(0)})
+// getLastLogKey returns a key whose history is the present one of id, or an earlier one.
+func (s *Store) getLastLogKey(id string) logKey {
+	value, _ := s.historyIDs.Load(s.Videos.Catalog.GetShardIndex(id))
+	historyID, _ := value.(string)
+	return logKey{id, historyID}
+}
+
+func (s *Store) getCachedLog(key logKey) *cachedLog {
+	log, _ := s.logs.SetIfAbsent(key, &cachedLog{state: newState(0)})
 	return log
 }
 
 // readLog calls read with the state after all acknowledged packs.
 func (s *Store) readLog(ctx context.Context, id string, read func(*state) error) error {
-	head, err := s.Videos.Catalog.GetVideo(ctx, id)
+	head, historyID, err := s.Videos.Catalog.GetStagingHead(ctx, id)
 	if errors.Is(err, kv.ErrNotFound) {
 		return read(newState(0))
 	} else if err != nil {
 		return err
 	}
-	log := s.getCachedLog(id)
+	s.historyIDs.Store(s.Videos.Catalog.GetShardIndex(id), historyID)
+	key := logKey{id, historyID}
+	log := s.getCachedLog(key)
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.state.Position < getPosition(&head.Record) {
@@ -84,7 +96,7 @@ func (s *Store) readLog(ctx context.Context, id string, read func(*state) error)
 			entryCount += len(kept.Objects)
 		}
 		log.entryCount.Store(int64(entryCount))
-		s.logs.Set(id, log) // This updates its weight.
+		s.logs.Set(key, log) // This updates its weight.
 	}
 	return read(log.state)
 }

@@ -55,6 +55,8 @@ type packRequest struct {
 	queueKey
 	precondition video.Precondition
 	prepared     *ingest.Prepared
+	// confirm, unless nil, runs between the registration of the pack's intent and its commit.
+	confirm func(context.Context) error
 }
 
 // writeQueue has the writes of one log that await their pack. Store.mutex guards its fields.
@@ -219,12 +221,15 @@ func (s *Store) writePack(ctx context.Context, request packRequest, batch []*que
 	}
 	size := source.setIndex(index)
 	id := request.getLogID()
+	key := s.getLastLogKey(id)
 	upload := ingest.Request{
 		ID: id, SegmentBytes: max(packObjectBytes, len(index)), ResolveTimeout: retryTimeout,
 		Prepared: request.prepared, Precondition: request.precondition, MayUseReserve: request.isRemoval,
 	}
 	upload.BeforeCommit = func(ctx context.Context, _ video.Version, _ *manifest.Manifest) (err error) {
-		if !request.isRemoval && request.directory != bucketDirectory {
+		if request.confirm != nil {
+			err = request.confirm(ctx)
+		} else if !request.isRemoval && request.directory != bucketDirectory {
 			err = s.confirmBucket(ctx, request.directory, operations)
 		}
 		if err == nil && slices.ContainsFunc(batch, (*queuedWrite).isCanceled) {
@@ -249,10 +254,10 @@ func (s *Store) writePack(ctx context.Context, request packRequest, batch []*que
 	if result.Replaced != nil {
 		predecessor = result.Replaced.Version
 	}
-	log := s.getCachedLog(id)
+	log := s.getCachedLog(key)
 	log.ownPacks.Store(predecessor, written)
 	log.entryCount.Add(int64(len(operations) + len(index)/bytesPerEntry))
-	s.logs.Set(id, log)
+	s.logs.Set(key, log)
 	return nil
 }
 

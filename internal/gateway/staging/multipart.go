@@ -27,6 +27,8 @@ func (s *Store) BeginUpload(ctx context.Context, bucketName, key string, headers
 	d, err := findWritableDirectory(bucket, key)
 	if err != nil {
 		return "", err
+	} else if IsCommitName(key) {
+		return "", newCommitKeyProblem(bucket, key)
 	}
 	uploadID = fmt.Sprintf("%016x%s", s.Videos.Catalog.Now().UnixNano(), rand.Text())
 	return uploadID, s.appendToLog(ctx, d, nil, operation{Kind: beginUpload, Object: &Object{Key: key, ModifiedAt: s.getTime(), Headers: headers, UploadID: uploadID}})

@@ -45,13 +45,21 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 		return nil, err
 	} else if d, err = findWritableDirectory(current, key); err != nil {
 		return nil, err
-	} else if d.isCommitKey(key) {
+	} else if IsCommitName(key) {
 		return nil, errRulesChanged
 	}
 	return object, s.storeObject(ctx, own, d, object, received)
 }
 
 func (d directory) isCommitKey(key string) bool { return d.root != "" && key == d.root+commitName }
+
+// newCommitKeyProblem is for a write of commitName that would commit nothing, although its client would take a success for a commit.
+func newCommitKeyProblem(bucket *api.Bucket, key string) error {
+	if d := findDirectory(bucket, key); d.root != "" {
+		return api.NewProblem(http.StatusBadRequest, "key %.200q is reserved: only a single PUT of %q commits video %q", key, d.root+commitName, d.videoID)
+	}
+	return api.NewProblem(http.StatusBadRequest, "key %.200q is reserved, and is below no prefix of a video by the rules %q of bucket %q", key, bucket.GetRules(), bucket.Name)
+}
 
 func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, object *Object, received *body) error {
 	if d.isSingleFile() {
@@ -76,6 +84,8 @@ func (s *Store) receiveWrite(ctx context.Context, bucket *api.Bucket, bucketName
 		return d, nil, err
 	} else if d, err = findWritableDirectory(bucket, key); err != nil {
 		return d, nil, err
+	} else if IsCommitName(key) && !d.isCommitKey(key) {
+		return d, nil, newCommitKeyProblem(bucket, key)
 	} else if stagedBytes := s.usage.Load().bytesByBucket[bucketName]; stagedBytes > bucket.MaxStagedBytes && key != d.root+commitName {
 		return d, nil, api.NewProblem(http.StatusInsufficientStorage, "bucket %q has %d uncommitted bytes, above its max_staged_bytes of %d: commit or discard the prefixes that vodstore bucket staged lists", bucketName, stagedBytes, bucket.MaxStagedBytes)
 	}

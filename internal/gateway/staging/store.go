@@ -65,7 +65,7 @@ type Store struct {
 	Config
 	ctx       context.Context
 	uploader  *ingest.Uploader
-	logs      *otter.Cache[string, *cachedLog]
+	logs      *otter.Cache[logKey, *cachedLog]
 	bodySlots *semaphore.Weighted
 	// bucketWriteSlot keeps this gateway's conditional writes of buckets from conflicting.
 	bucketWriteSlot *semaphore.Weighted
@@ -75,6 +75,8 @@ type Store struct {
 	packCount       prometheus.Counter
 	// recentBuckets has a recentBucket for each name.
 	recentBuckets sync.Map
+	// historyIDs has the last logKey.historyID that was read from each shard, by its index.
+	historyIDs sync.Map
 
 	mutex sync.Mutex
 	// commits and compactions are by log ID. Each queue has a goroutine, and each channel is closed at the end of a commit.
@@ -94,9 +96,9 @@ func New(ctx context.Context, config Config) *Store {
 			Catalog: shared.Catalog, Client: shared.Client, Logger: shared.Logger, ListServers: shared.ListServers,
 			Memory: ingest.NewMemory(config.MemoryBytes), RetainReplacedFor: packRetention,
 		},
-		logs: otter.Must(&otter.Options[string, *cachedLog]{
+		logs: otter.Must(&otter.Options[logKey, *cachedLog]{
 			MaximumWeight: uint64(config.MemoryBytes / bytesPerEntry),
-			Weigher:       func(_ string, log *cachedLog) uint32 { return uint32(min(log.entryCount.Load()+2, math.MaxUint32)) },
+			Weigher:       func(_ logKey, log *cachedLog) uint32 { return uint32(min(log.entryCount.Load()+2, math.MaxUint32)) },
 		}),
 		packCount: factory.NewCounter(prometheus.CounterOpts{Name: "staged_packs_total", Help: "Batches of S3 writes that this gateway has stored."}),
 		queues:    map[queueKey]*writeQueue{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},

@@ -93,11 +93,22 @@ func (v *view) listObjects() []*Object {
 	return objects
 }
 
-func (v *view) isEmpty() bool { return v.isEmptyWithout(nil) }
+// hasObject reports whether an existing object matches, apart from those of the excluded keys.
+func (v *view) hasObject(matches func(*Object) bool, isExcluded map[string]bool) bool {
+	isMatch := func(object *Object) bool {
+		return !isExcluded[object.Key] && v.findObject(object.Key) == object && matches(object)
+	}
+	return slices.ContainsFunc(v.committed.Objects, isMatch) || slices.ContainsFunc(v.listChanges(), isMatch)
+}
 
-func (v *view) isEmptyWithout(isExcluded map[string]bool) bool {
-	isPresent := func(object *Object) bool { return !isExcluded[object.Key] && v.findObject(object.Key) != nil }
-	return !slices.ContainsFunc(v.committed.Objects, isPresent) && !slices.ContainsFunc(v.listChanges(), isPresent)
+func (v *view) isEmpty() bool { return !v.hasObject(func(*Object) bool { return true }, nil) }
+
+// lacksContent reports whether no object that could replace the video of candidate exists without the excluded keys.
+func (v *view) lacksContent(candidate *snapshot, isExcluded map[string]bool) bool {
+	if len(candidate.EntryKeys) == 0 { // The subtitles and pictures of a title are no video.
+		return !v.hasObject((*Object).isMediaOrPlaylist, isExcluded)
+	}
+	return !v.hasObject((*Object).isFile, isExcluded)
 }
 
 // findUpload returns nil unless the upload is in progress.

@@ -18,6 +18,21 @@ func (c *Catalog) ListStagingIDs(ctx context.Context, after, prefix string, limi
 	return c.listRecords(ctx, after, prefix, limit)
 }
 
+// GetStagingHead is GetVideo with the ID of the shard's history at the same revision, which changes whenever commits may have been lost.
+func (c *Catalog) GetStagingHead(ctx context.Context, id string) (head *video.Placement, historyID string, err error) {
+	head, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(schema.HistoryKey))
+	if err == nil && len(results[0]) > 0 {
+		historyID = string(results[0][0].Value)
+	}
+	return head, historyID, err
+}
+
+// GetHistoryID returns the historyID of GetStagingHead, also for an absent id.
+func (c *Catalog) GetHistoryID(ctx context.Context, id string) (string, error) {
+	historyID, _, err := c.getShard(id).ReadRawValue(ctx, schema.HistoryKey)
+	return historyID, err
+}
+
 // ScanStagedVersions visits the retained records of the staging IDs that have prefix.
 func (c *Catalog) ScanStagedVersions(ctx context.Context, prefix string, visit func(*video.Record)) error {
 	for _, shard := range c.shards {

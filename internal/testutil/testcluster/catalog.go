@@ -29,9 +29,9 @@ func (c *Cluster) RequireCatalogCommand(t testing.TB, subcommand string, argumen
 }
 
 // ReplaceCatalog is EraseCatalog followed by the restore of backupPath, or by a rebuild if that is empty.
-func (c *Cluster) ReplaceCatalog(t testing.TB, backupPath string) (stopped []string) {
+func (c *Cluster) ReplaceCatalog(t testing.TB, backupPath string, runningNames ...string) (stopped []string) {
 	t.Helper()
-	if stopped = c.EraseCatalog(t); backupPath == "" {
+	if stopped = c.EraseCatalog(t, runningNames...); backupPath == "" {
 		c.RequireCatalogCommand(t, "rebuild")
 	} else {
 		c.RequireCatalogCommand(t, "restore", backupPath)
@@ -39,12 +39,14 @@ func (c *Cluster) ReplaceCatalog(t testing.TB, backupPath string) (stopped []str
 	return stopped
 }
 
-// EraseCatalog kills every process, and starts the metadata members on empty directories. It returns
-// the names of the processes that are still stopped.
-func (c *Cluster) EraseCatalog(t testing.TB) (stopped []string) {
+// EraseCatalog kills every process but runningNames, and starts the metadata members on empty directories.
+// It returns the names of the processes that are still stopped.
+func (c *Cluster) EraseCatalog(t testing.TB, runningNames ...string) (stopped []string) {
 	t.Helper()
 	for _, process := range c.Processes {
-		if c.Kill(process.Name); process.Role != cluster.RoleMetadata {
+		if slices.Contains(runningNames, process.Name) {
+			continue
+		} else if c.Kill(process.Name); process.Role != cluster.RoleMetadata {
 			stopped = append(stopped, process.Name)
 		}
 	}
