@@ -12,4 +12,4 @@ Fixed.
 
 **Test.** `TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince`.
 
-**Cost.** The salvage of S3 writes needs a gateway of this release, and copies their bytes. A multipart upload that was begun but not completed on the lost nodes is not recovered.
+**Cost.** The salvage of S3 writes needs a gateway of this release, and copies their bytes. A multipart upload that was begun but not completed on the lost nodes is not recovered. By reading, a key whose later deletion a commit has absorbed is staged again, because nothing tells it from a new one.
