@@ -235,7 +235,7 @@ func TestErrorFlagMakesASharedJumpCountAsALoss(t *testing.T) {
 func TestJumpOfOnlyTheVideoCounterRemovesNoPicture(t *testing.T) {
 	stored := storePackets(t, shiftCounters(listPicturePackets(), 16, 5))
 	if stored.Format != manifest.FormatMPEGTS && len(stored.demuxRendition(t, 0).Samples) == 21 {
-		t.Skip("open bug counter_jump_drops_pictures: 21 of 24 intact pictures are served")
+		t.Skip("known issue counter_jump_drops_pictures: 21 of 24 intact pictures are served")
 	}
 	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
 }

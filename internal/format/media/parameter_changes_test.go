@@ -59,7 +59,7 @@ func TestKeyframeWithoutItsChangedParameterSetIsDependent(t *testing.T) {
 func TestKeyframesGetTheirChangedParameterSet(t *testing.T) {
 	stored := storeParameterSets(t, map[int][]string{6: {changedPPS}})["MP4"]
 	if stored.HasDependentSegments {
-		t.Skip("open bug changed_parameter_set_breaks_seeks: the second segment lacks its PPS")
+		t.Skip("known issue changed_parameter_set_breaks_seeks: the second segment lacks its PPS")
 	}
 	require.Contains(t, string(stored.getResource(t, "0/1.m4s")), changedPPS)
 }

@@ -176,6 +176,6 @@ func TestAnnouncedDigestTrailerIsRequired(t *testing.T) {
 	buffered := httptest.NewRequest(http.MethodPut, "/v1/videos/pilot", strings.NewReader("bytes"))
 	buffered.Header.Set("Trailer", api.DigestHeader) // A proxy has dropped the trailer itself.
 	if _, problem := parseBodyDigest(buffered); problem == nil {
-		t.Skip("open bug digest_is_dropped_or_ignored: the upload is stored without its digest")
+		t.Skip("known issue digest_is_dropped_or_ignored: the upload is stored without its digest")
 	}
 }

@@ -108,7 +108,7 @@ func TestFormIsValidUntilItsExpiryByTheClusterTime(t *testing.T) {
 	}
 	require.True(t, isRefusedAsExpired(20*time.Minute, -time.Minute))
 	if isRefusedAsExpired(-20*time.Minute, time.Minute) {
-		t.Skip("open bug s3_signatures_use_wall_clock: a gateway whose clock is ahead refuses a form early")
+		t.Skip("known issue s3_signatures_use_wall_clock: a gateway whose clock is ahead refuses a form early")
 	}
 }
 
