@@ -33,8 +33,8 @@ require (
 	github.com/rs/cors v1.11.1
 	github.com/stretchr/testify v1.12.1
 	github.com/tus/tusd/v2 v2.9.1
-	github.com/vbauerster/mpb/v8 v8.16.2
 	github.com/valyala/fasthttp v1.81.0
+	github.com/vbauerster/mpb/v8 v8.16.2
 	github.com/versity/versitygw v1.12.0
 	github.com/willabides/kongplete v0.4.0
 	github.com/zeebo/xxh3 v1.2.1
