@@ -8,6 +8,11 @@ type Period struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
+// RestoringPeriod marks an upload as the restore of an export, which accepts a source that only earlier releases have accepted.
+// It keeps the video from playing until its takedowns are in place, and tells a later run that they may not be.
+// It has both bounds, because an upload would keep the end of a video that it replaces.
+var RestoringPeriod = Period{From: time.Date(2261, time.December, 31, 23, 59, 59, 1, time.UTC), Until: time.Date(2261, time.December, 31, 23, 59, 59, 2, time.UTC)}
+
 // FormatBounds returns the bounds in RFC 3339, or "" for an absent one.
 func (p Period) FormatBounds() (from, until string) { return formatBound(p.From), formatBound(p.Until) }
 

@@ -52,7 +52,10 @@ func TestDASHSubtitlesTitlesAndDRMPlay(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"EmbeddedSubtitles": e.testEmbeddedSubtitles, "Title": e.testTitle, "KeyServer": e.testKeyServer, "ClearKey": e.testClearKey,
 		"TrackRoles": e.testTrackRoles, "LongGOP": e.testLongGOP, "OnDemandWebM": e.testOnDemandWebM, "Period": e.testPeriod,
-		"FastForward": e.testFastForward,
+		"FastForward":    e.testFastForward,
+		"ShortAudioPart": func(t *testing.T) { e.testUnequalParts(t, 10, 7.5, "aac") },
+		"ShortMP3Part":   func(t *testing.T) { e.testUnequalParts(t, 10, 7.5, "libmp3lame") },
+		"ShortVideoPart": func(t *testing.T) { e.testUnequalParts(t, 7.5, 10, "aac") },
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -18,10 +17,6 @@ import (
 )
 
 const resumableBytes = 64 << 20
-
-// restoringPeriod keeps a video from playing until its takedowns are in place, and tells a later run that they may not be.
-// It has both bounds, because an upload would keep the end of a video that it replaces.
-var restoringPeriod = api.Period{From: time.Date(2261, time.December, 31, 23, 59, 59, 1, time.UTC), Until: time.Date(2261, time.December, 31, 23, 59, 59, 2, time.UTC)}
 
 // Restore stores the videos of an export in a cluster.
 type Restore struct {
@@ -99,12 +94,15 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 	if stored != nil {
 		options.Precondition = client.Precondition{IfVersion: stored.Version}
 	}
-	hasMoreSettings := exported.isRestricted() || len(exported.PublicPatterns) > 0
-	if hasMoreSettings {
-		options.Period = restoringPeriod
+	if exported.isRestricted() || len(exported.PublicPatterns) > 0 {
+		options.Period = api.RestoringPeriod
 	}
 	uploaded, err := r.uploadSource(ctx, exported, options)
-	if err != nil || !hasMoreSettings {
+	if isRefused := client.HasStatus(err, http.StatusUnsupportedMediaType) || client.HasStatus(err, http.StatusUnprocessableEntity); isRefused && options.Period.From.IsZero() {
+		options.Period = api.RestoringPeriod // An earlier release may have accepted the source.
+		uploaded, err = r.uploadSource(ctx, exported, options)
+	}
+	if err != nil || options.Period.From.IsZero() {
 		return outcomeCopied, err
 	}
 	return outcomeCopied, r.applySettings(ctx, exported, uploaded, stored)
@@ -176,7 +174,7 @@ func (r *Restore) uploadSource(ctx context.Context, exported *record, options cl
 	return stored, err
 }
 
-// applySettings ends restoringPeriod with its last request. It keeps the period of replaced, which may be nil.
+// applySettings ends api.RestoringPeriod with its last request. It keeps the period of replaced, which may be nil.
 func (r *Restore) applySettings(ctx context.Context, exported *record, stored, replaced *api.Video) error {
 	exported.restrictAvailability(getStoredAvailability(replaced))
 	if _, err := r.addRestrictions(ctx, exported, stored); err != nil {

@@ -63,5 +63,5 @@ func getStoredAvailability(stored *api.Video) video.Availability {
 }
 
 func isRestoring(stored *api.Video) bool {
-	return stored.Availability != nil && stored.Availability.From.Equal(restoringPeriod.From)
+	return stored.Availability != nil && stored.Availability.From.Equal(api.RestoringPeriod.From)
 }

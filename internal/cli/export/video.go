@@ -62,7 +62,7 @@ func (e *exporter) exportCurrentVersion(ctx context.Context, id string, mayLackF
 		return outcomeFailed, err
 	case err != nil:
 		return outcomeFailed, errors.Join(err, e.restrictRecord(ctx, previous))
-	case settings.Period.From.Equal(restoringPeriod.From):
+	case settings.Period.From.Equal(api.RestoringPeriod.From):
 		return outcomeOmitted, omission("its restore is incomplete, so it lacks its settings: run vodstore import again")
 	}
 	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings)}

@@ -65,6 +65,8 @@ type layout struct {
 	audioIdentities []audioIdentity
 	// remuxer is set for a file that is served as fragmented MP4.
 	remuxer *remuxer
+	// refusal, unless nil, is returned for a new upload. See OpenRestored.
+	refusal error
 	// needsRepair is mpegts.Index.NeedsRepair.
 	needsRepair bool
 	// deferredFraming is set for a transport stream whose other fields the first Emit sets.

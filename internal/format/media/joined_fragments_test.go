@@ -3,6 +3,7 @@ package media
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,21 @@ func TestRestartedTimestampsKeepTracksSynchronized(t *testing.T) {
 	movie, err := mp4.Demux(track.NewReader(bytes.NewReader(source), int64(len(source))))
 	require.NoError(t, err)
 	require.EqualValues(t, 6000, movie.Tracks[1].Samples[0].Duration)
+}
+
+func TestConcatenatedRecordingWithoutFragmentsIsRefused(t *testing.T) {
+	progressive, fragmented := buildMP4(newAudioTrack(5)), buildFragmentedMP4(2)
+	for name, source := range map[string][]byte{
+		"progressive":       slices.Concat(progressive, progressive),
+		"mixed":             slices.Concat(fragmented, progressive),
+		"between fragments": slices.Concat(fragmented, progressive, fragmented),
+		"part":              buildArchive(map[string]string{"a.m4a": string(slices.Concat(progressive, progressive))}),
+	} {
+		_, err := openBytes(source)
+		require.ErrorIs(t, err, ErrUnsupported, name)
+		require.ErrorContains(t, err, "upload the recordings separately", name)
+		require.Contains(t, strings.Join(openRestoredBytes(t, source).Warnings, "\n"), "further moov box", name)
+	}
+	staleMovie, _ := buildMovieBox(0, newAudioTrack(1))
+	require.Contains(t, storeBytes(t, slices.Concat(progressive, staleMovie)).Warnings[0], "further moov box")
 }

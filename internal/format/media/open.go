@@ -1,6 +1,7 @@
 package media
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -44,6 +45,20 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) { return OpenWithEntry
 
 // OpenWithEntry is Open for a package whose entry is the playlist or MPD at entryPath, unless that is empty.
 func OpenWithEntry(source io.ReaderAt, size int64, entryPath string) (*Asset, error) {
+	return openSource(source, size, entryPath, false)
+}
+
+// OpenRestored is OpenWithEntry for the source of an exported video. It also accepts what v0.8.0 has stored and a new upload
+// may not have: concatenated MP4 recordings, parts that differ by up to 6 s, and unusable settings in a subdirectory.
+func OpenRestored(source io.ReaderAt, size int64, entryPath string) (*Asset, error) {
+	asset, err := OpenWithEntry(source, size, entryPath)
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsupported) {
+		return openSource(source, size, entryPath, true)
+	}
+	return asset, err
+}
+
+func openSource(source io.ReaderAt, size int64, entryPath string, isRestored bool) (*Asset, error) {
 	if size <= 0 {
 		return nil, errEmpty
 	}
@@ -55,7 +70,7 @@ func OpenWithEntry(source io.ReaderAt, size int64, entryPath string) (*Asset, er
 	var err error
 	switch framing, isTransportStream := mpegts.DetectFraming(header); {
 	case hlspackage.HasSignature(header):
-		result, err = layOutArchive(source, size, entryPath)
+		result, err = layOutArchive(source, size, entryPath, isRestored)
 	case entryPath != "":
 		err = fmt.Errorf("%w: the entry is %.200q, but the file is no tar archive", ErrInvalid, entryPath)
 	case mp4.HasSignature(header):
@@ -66,6 +81,9 @@ func OpenWithEntry(source io.ReaderAt, size int64, entryPath string) (*Asset, er
 		result, err = openTransportStream(source, size, framing)
 	default:
 		err = describeUnknownFormat(string(header))
+	}
+	if err == nil && !isRestored {
+		err = result.refusal
 	}
 	if err != nil {
 		return nil, err

@@ -31,18 +31,13 @@ type packagePart struct {
 	rendition int // math.MaxInt for KindOther
 }
 
-func layOutArchive(source io.ReaderAt, size int64, entryPath string) (layout, error) {
+func layOutArchive(source io.ReaderAt, size int64, entryPath string, isRestored bool) (layout, error) {
 	files, err := hlspackage.ListFiles(source, size)
 	if err != nil {
 		return layout{}, err
 	}
 	if parts := selectParts(files); len(parts) > 0 && entryPath == "" {
-		b, err := buildTitle(source, files, parts, nil)
-		if err != nil {
-			return layout{}, err
-		}
-		b.resolveLanguageConflicts(nil)
-		return b.layOutTitle(source, files)
+		return layOutParts(source, files, parts, isRestored)
 	}
 	candidates := listEntryCandidates(files)
 	isHidden := newHiddenPredicate(candidates)

@@ -96,7 +96,7 @@ func (p *parsedMovie) planRemux(format manifest.Format, originSeconds float64) (
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err
 	}
-	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, visitExtents: r.visitExtents, remuxer: r}
+	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, visitExtents: r.visitExtents, remuxer: r, refusal: movie.Refusal}
 	result.textTracks = convertTextTracks(movie, textTracks, reader, originSeconds)
 	for i := range r.tracks {
 		rendition := r.addRendition(&r.tracks[i], &result.objectSizes)
@@ -170,10 +170,14 @@ const packedAudioHeader = "ID3\x04\x00\x00\x00\x00\x00\x3fPRIV\x00\x00\x00\x35\x
 // appendSegmentHeader appends the bytes that precede the samples of a run.
 func (t *trackRuns) appendSegmentHeader(data []byte, runIndex int) []byte {
 	current := &t.runs[runIndex]
+	return t.appendRunHeader(data, runIndex, current.decodeTime, t.getSamples(current))
+}
+
+func (t *trackRuns) appendRunHeader(data []byte, runIndex int, decodeTime int64, samples []track.Sample) []byte {
 	if t.IsPackedAudio() {
-		return binary.BigEndian.AppendUint64(append(data, packedAudioHeader...), uint64(math.Round(90000*t.ToSeconds(current.decodeTime)))%(1<<33))
+		return binary.BigEndian.AppendUint64(append(data, packedAudioHeader...), uint64(math.Round(90000*t.ToSeconds(decodeTime)))%(1<<33))
 	}
-	return mp4.AppendFragmentHeader(data, runIndex+1, current.decodeTime, t.getSamples(current))
+	return mp4.AppendFragmentHeader(data, runIndex+1, decodeTime, samples)
 }
 
 // chooseRenditionName returns a name that no rendition in existing has.

@@ -46,8 +46,8 @@ type partError struct {
 func (e *partError) Error() string { return fmt.Sprintf("part %q: %v", e.part.Path, e.err) }
 func (e *partError) Unwrap() error { return e.err }
 
-// buildTitle takes the files of the archive, of which parts is a subset.
-func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts map[*hlspackage.File]bool) (_ *titleBuilder, err error) {
+// buildTitle takes the files of the archive, of which parts is a subset. The one at settingsPath, if any, has the settings.
+func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, settingsPath string, legacyParts map[*hlspackage.File]bool) (_ *titleBuilder, err error) {
 	if len(parts) > maxPartCount {
 		return nil, fmt.Errorf("%w: the directory has %d media and subtitle files and no playlist, expected at most %d parts of one title", ErrTooLarge, len(parts), maxPartCount)
 	}
@@ -62,8 +62,8 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 	for _, file := range files {
 		if manifest.GetTrackHash(file.Path) != "" {
 			return nil, fmt.Errorf("%w: the path %q is in the reserved directory %s", ErrInvalid, file.Path, manifest.TrackDirectory)
-		} else if file.Path == SettingsPath {
-			if settings, err = ReadTitleSettings(io.NewSectionReader(source, file.Offset, file.Size)); err != nil {
+		} else if file.Path == settingsPath {
+			if settings, err = ReadTitleSettings(io.NewSectionReader(source, file.Offset, file.Size), file.Path); err != nil {
 				return nil, err
 			}
 		} else if !slices.Contains(parts, file) {
@@ -91,8 +91,29 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 	return b, b.hashTracks()
 }
 
+// layOutParts lays out an uploaded title. See OpenRestored for isRestored.
+func layOutParts(source io.ReaderAt, files, parts []*hlspackage.File, isRestored bool) (_ layout, err error) {
+	settingsPath := SettingsPath
+	if !isRestored {
+		if settingsPath, err = findSettingsPath(files, parts); err != nil {
+			return layout{}, err
+		}
+	}
+	b, err := buildTitle(source, files, parts, settingsPath, nil)
+	if err != nil {
+		return layout{}, err
+	}
+	b.resolveLanguageConflicts(nil)
+	result, err := b.layOutTitle(source, files)
+	result.refusal = b.checkNewParts(selectEveryPart)
+	return result, err
+}
+
 func (b *titleBuilder) layOutTitle(source io.ReaderAt, files []*hlspackage.File) (layout, error) {
-	if err := b.checkDurations(); err != nil {
+	if err := b.checkDurations(selectEveryPart, maxStoredSpreadSeconds); err != nil {
+		return layout{}, err
+	}
+	if err := b.alignTrackEnds(); err != nil {
 		return layout{}, err
 	}
 	presentation, playlistPaths := manifest.Manifest{HasDependentSegments: b.hasDependentSegments}, []string{}
@@ -106,6 +127,9 @@ func (b *titleBuilder) layOutTitle(source io.ReaderAt, files []*hlspackage.File)
 		// Tracks with equal files can differ in their playlists.
 		if !slices.ContainsFunc(b.tracks[:index], func(other *titleTrack) bool { return other.hash == t.hash }) {
 			b.Files = append(b.Files, t.files...)
+		}
+		if t.silence != nil && !slices.ContainsFunc(b.Files, func(file *hlspackage.File) bool { return file.Path == t.silence.Path }) {
+			b.Files = append(b.Files, t.silence)
 		}
 		presentation.Renditions, playlistPaths = append(presentation.Renditions, t.Rendition), append(playlistPaths, playlist.Path)
 	}
@@ -143,19 +167,17 @@ func (b *titleBuilder) checkTracks() error {
 	return nil
 }
 
-// checkDurations also sets the duration. Players stall where one track ends long before another.
-func (b *titleBuilder) checkDurations() error {
-	first := b.tracks[0]
-	getMillis := func(t *titleTrack) int { return int(t.Segments[len(t.Segments)-1].EndMillis) }
-	b.DurationMillis, b.SegmentCount = getMillis(first), len(first.Segments)
-	for _, t := range b.tracks {
-		if !t.IsText && max(getMillis(t)-b.DurationMillis, b.DurationMillis-getMillis(t)) > 1000*toleratedEarlyEndSeconds {
-			return fmt.Errorf("%w: %q lasts %.1f s and %q lasts %.1f s, expected parts of one title that differ by at most %d s",
-				ErrInvalid, t.part.Path, float64(getMillis(t))/1000, first.part.Path, float64(b.DurationMillis)/1000, toleratedEarlyEndSeconds)
+// checkNewParts applies the rules that parts which an earlier release has stored may break.
+func (b *titleBuilder) checkNewParts(isNew func(*hlspackage.File) bool) error {
+	for _, t := range b.allTracks {
+		if parsed := b.moviesByPart[t.part]; parsed != nil && parsed.movie.Refusal != nil && isNew(t.part) {
+			return &partError{t.part, parsed.movie.Refusal}
 		}
 	}
-	return nil
+	return b.checkDurations(isNew, toleratedEarlyEndSeconds)
 }
+
+func selectEveryPart(*hlspackage.File) bool { return true }
 
 func areEquivalentVideos(x, y *manifest.Rendition) bool {
 	return x.Codecs == y.Codecs && x.Height == y.Height && max(x.AverageBitrate, y.AverageBitrate) < min(x.AverageBitrate, y.AverageBitrate)*5/4
@@ -191,20 +213,21 @@ func (t *titleTrack) computeHash() (err error) {
 // assignPaths moves the files to a directory named by the hash of their content, and returns their playlist.
 // Such a path means the same bytes in every version, so an edit of another track keeps its cache key.
 func (t *titleTrack) assignPaths(rendition, titleMillis int) (*hlspackage.File, error) {
-	references := make([]hls.Reference, len(t.files))
-	for index, file := range t.files {
+	files := t.listServedFiles()
+	references := make([]hls.Reference, len(files))
+	for index, file := range files {
 		references[index] = hls.Reference{Path: file.Path, Kind: file.Kind, Seconds: float64(file.Ranges[0].DurationMillis) / 1000}
 	}
 	if t.IsText {
 		references[0].Kind, references[0].Seconds = hls.KindSegment, float64(titleMillis)/1000
 	}
 	playlist := hlspackage.NewGeneratedFile("", hls.RenderReferences(references))
-	playlistHash, err := hashFiles(playlist) // That of subtitles depends on the other tracks' duration.
+	playlistHash, err := hashFiles(playlist) // It can depend on the other tracks' duration.
 	if err != nil {
 		return nil, err
 	}
 	playlist.Kind, playlist.Path = hls.KindPlaylist, playlistHash[:16]+".m3u8"
-	for _, file := range append([]*hlspackage.File{playlist}, t.files...) {
+	for _, file := range append([]*hlspackage.File{playlist}, files...) {
 		file.Path, file.Rendition = manifest.TrackDirectory+t.hash+"/"+file.Path, rendition
 	}
 	return playlist, nil

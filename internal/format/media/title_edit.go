@@ -32,7 +32,7 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := e.checkTrackType(b); err != nil {
+	if err := cmp.Or(e.checkTrackType(b), b.checkNewParts(e.isWritten)); err != nil {
 		return nil, err
 	}
 	e.matchStoredSubtitles(b)
@@ -49,6 +49,8 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	}
 	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
 }
+
+func (e TitleEdit) isWritten(part *hlspackage.File) bool { return part.Path == e.WrittenPart }
 
 // OpenFirstArchive is OpenArchive for the edit of a single file, which is the only part of e.Previous.
 // That has no track hashes to keep, so it gets the rules of v0.6.0 only if the current rules refuse it.
@@ -87,14 +89,14 @@ func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*ti
 	for len(legacyParts) > 0 {
 		allLegacyParts := maps.Clone(legacyParts)
 		maps.Copy(allLegacyParts, current.legacyParts)
-		legacy, err := buildTitle(source, files, parts, allLegacyParts)
+		legacy, err := buildTitle(source, files, parts, SettingsPath, allLegacyParts)
 		if err != nil {
 			return nil, err
 		}
 		partCount, legacyCounts := len(legacyParts), e.countChangedTracks(legacy)
 		maps.DeleteFunc(legacyParts, func(part *hlspackage.File, _ bool) bool { return legacyCounts[part] >= changeCounts[part] })
 		if len(legacyParts) == partCount {
-			if legacy.checkDurations() != nil { // The stored durations do not suit the written part.
+			if legacy.checkDurations(e.isWritten, toleratedEarlyEndSeconds) != nil { // The stored durations do not suit the written part.
 				break
 			}
 			return legacy, nil
@@ -107,7 +109,7 @@ func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*ti
 func (e TitleEdit) buildAcceptedTitle(source io.ReaderAt, files, parts []*hlspackage.File) (b *titleBuilder, refusals []*partError, err error) {
 	legacyParts := map[*hlspackage.File]bool{}
 	for {
-		b, err = buildTitle(source, files, parts, legacyParts)
+		b, err = buildTitle(source, files, parts, SettingsPath, legacyParts)
 		refusal, isPartError := errors.AsType[*partError](err)
 		if !isPartError || refusal.part.Path == e.WrittenPart || legacyParts[refusal.part] || !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrUnsupported) {
 			return b, refusals, err

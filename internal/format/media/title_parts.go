@@ -111,6 +111,10 @@ type titleTrack struct {
 	servedCopy *titleTrack
 	// files are the init segment, if there is one, and then the segments.
 	files []*hlspackage.File
+	// silence, unless nil, follows files up to the end of the title. Its name has its own hash.
+	silence *hlspackage.File
+	// remuxed is nil for subtitles.
+	remuxed *trackRuns
 	// hash identifies the content of files.
 	hash string
 }
@@ -173,7 +177,7 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%q: %s", file.Path, warning))
 	}
 	for index, rendition := range movie.template.Renditions {
-		t := &titleTrack{Rendition: rendition, part: file, files: movie.remuxer.listTrackFiles(index, &rendition)}
+		t := &titleTrack{Rendition: rendition, part: file, files: movie.remuxer.listTrackFiles(index, &rendition), remuxed: &movie.remuxer.tracks[index]}
 		if t.isMuxedAudio = rendition.IsAudioOnly && !movie.template.Renditions[0].IsAudioOnly; rendition.IsAudioOnly && len(movie.template.Renditions) == 1 {
 			name, language, roles := parsePartName(file.Path)
 			if language != "" && t.Language != "" && !strings.HasPrefix(t.Language, language[:2]) {

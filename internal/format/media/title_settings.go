@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
@@ -47,8 +49,30 @@ type TitleSettings struct {
 	Tracks  []trackSetting `json:"tracks"`
 }
 
-// ReadTitleSettings parses the file at SettingsPath.
-func ReadTitleSettings(source io.Reader) (settings TitleSettings, err error) {
+// findSettingsPath returns SettingsPath, unless only a subdirectory has a file of that name, as after `tar cf film.tar film/`.
+func findSettingsPath(files, parts []*hlspackage.File) (string, error) {
+	var paths []string
+	isHidden := newHiddenPredicate(parts)
+	for _, file := range files {
+		if path.Base(file.Path) == SettingsPath && !isHidden(file) {
+			paths = append(paths, file.Path)
+		}
+	}
+	if len(paths) == 0 || slices.Contains(paths, SettingsPath) {
+		return SettingsPath, nil
+	} else if len(paths) > 1 {
+		return "", fmt.Errorf("%w: the title has the settings %q and %q, expected one such file", ErrInvalid, paths[0], paths[1])
+	}
+	return paths[0], nil
+}
+
+// IsSettingsFile reports whether the file at filePath in the source of a stored title has its settings. It serves no such file.
+func IsSettingsFile(stored *manifest.Package, filePath string) bool {
+	return path.Base(filePath) == SettingsPath && stored.FindFile(filePath) == nil
+}
+
+// ReadTitleSettings parses the file at filePath, whose paths are relative to its directory. Those of the result are relative to the root.
+func ReadTitleSettings(source io.Reader, filePath string) (settings TitleSettings, err error) {
 	data, err := io.ReadAll(io.LimitReader(source, maxSettingsBytes))
 	if err != nil {
 		return settings, err
@@ -59,6 +83,10 @@ func ReadTitleSettings(source io.Reader) (settings TitleSettings, err error) {
 		return settings, fmt.Errorf("%w: %s is not valid JSON of at most %d bytes: %.200s", ErrInvalid, SettingsPath, maxSettingsBytes, err.Error())
 	} else if settings.Version != settingsVersion {
 		return settings, fmt.Errorf("%w: %s has version %d, expected %d", ErrInvalid, SettingsPath, settings.Version, settingsVersion)
+	}
+	directory, _ := path.Split(filePath)
+	for index := range settings.Tracks {
+		settings.Tracks[index].Part = directory + settings.Tracks[index].Part
 	}
 	return settings, nil
 }

@@ -60,3 +60,20 @@ func TestKeyServerURIsAreServedUnchanged(t *testing.T) {
 		require.Contains(t, string(hls.RenderMultivariant(stored.Manifest, "prefix/")), attributes)
 	}
 }
+
+func TestSettingsInASubdirectoryApply(t *testing.T) {
+	const settingsPath = "film/" + SettingsPath
+	files := map[string]string{
+		"film/a.mp4": string(buildMP4(newVideoTrack(5))), "film/text/signs.vtt": "WEBVTT\n", "film/.old/" + SettingsPath: "{",
+		settingsPath: `{"version": 1, "tracks": [{"part": "text/signs.vtt", "label": "Signs", "forced": true}]}`,
+	}
+	stored := storeBytes(t, buildArchive(files))
+	stored.requireSource(t, buildArchive(files))
+	require.Regexp(t, `NAME="Signs".*FORCED=YES`, stored.Package.Multivariant)
+	require.True(t, IsSettingsFile(stored.Package, settingsPath))
+
+	files["film/text/"+SettingsPath] = files[settingsPath]
+	_, err := openBytes(buildArchive(files))
+	require.ErrorContains(t, err, "expected one such file")
+	require.False(t, IsSettingsFile(openRestoredBytes(t, buildArchive(files)).Package, settingsPath))
+}

@@ -56,8 +56,8 @@ func (e *TrackEdit) buildArchive(stored *spool.File) (archive *editedArchive, er
 	lacksContent := e.HasContent
 	for _, file := range files {
 		switch content := io.NewSectionReader(stored, file.Offset, file.Size); {
-		case file.Path == media.SettingsPath:
-			settings, err = media.ReadTitleSettings(content)
+		case media.IsSettingsFile(e.current.Layout.Manifest.Package, file.Path):
+			settings, err = media.ReadTitleSettings(content, file.Path)
 		case file.Path == e.Name && e.HasContent:
 			// The order of the parts selects the default audio and the served copy of repeated audio.
 			if err = e.checkReplacement(content); err == nil {

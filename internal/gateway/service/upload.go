@@ -100,6 +100,8 @@ func openAsset(source io.ReaderAt, size int64, upload ingest.Request) (*media.As
 		return nil, api.NewProblem(http.StatusBadRequest, "entry selects a playlist of a package, so it cannot be combined with segment_bytes")
 	case upload.SegmentBytes > 0:
 		return media.OpenSynthetic(source, size, int64(upload.SegmentBytes))
+	case upload.Period != nil && upload.Period.From.Equal(api.RestoringPeriod.From):
+		return media.OpenRestored(source, size, upload.EntryPath)
 	}
 	return media.OpenWithEntry(source, size, upload.EntryPath)
 }

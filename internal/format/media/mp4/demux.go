@@ -82,6 +82,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 func (p *parser) countSamples() (moov box, offset int64) {
 	hasFragments := false
 	var laterMovie box
+	var laterFileOffset int64
 	for offset < p.Size() && p.Err() == nil {
 		// Cameras append data that is not a box to progressive files.
 		allowsTrailer := moov.exists() && !hasFragments
@@ -103,7 +104,10 @@ func (p *parser) countSamples() (moov box, offset int64) {
 			extends := p.findBox(current, "mvex")
 			moov, hasFragments = current, extends.exists() && !p.IsLegacy
 			p.readMovie(moov)
+		case current.boxType == "ftyp" && moov.exists():
+			laterFileOffset = offset
 		case current.boxType == "moov":
+			p.reportUnservedMovie(laterMovie, laterFileOffset)
 			laterMovie = current
 		case current.boxType == "moof" && moov.exists():
 			if laterMovie.exists() && !p.IsLegacy {
@@ -114,6 +118,7 @@ func (p *parser) countSamples() (moov box, offset int64) {
 		}
 		offset = current.end
 	}
+	p.reportUnservedMovie(laterMovie, laterFileOffset)
 	return moov, offset
 }
 

@@ -23,6 +23,18 @@ func newJoinError(offset int64, difference string) error {
 	return fmt.Errorf("%w: the file continues at offset %d with another recording that has %s; upload the recordings separately", track.ErrUnsupported, offset, difference)
 }
 
+// reportUnservedMovie takes a later moov box that no fragment follows, if it exists. An editor may leave a stale one
+// behind, so it proves another recording only after a second ftyp box, which is at fileOffset unless that is 0.
+func (p *parser) reportUnservedMovie(moov box, fileOffset int64) {
+	if !moov.exists() {
+		return
+	}
+	p.movie.AddWarning("the file has a further moov box, whose recording is stored but not served; if it is another one, upload the recordings separately")
+	if fileOffset > 0 && p.movie.Refusal == nil {
+		p.movie.Refusal = newJoinError(fileOffset, "no fragments")
+	}
+}
+
 // checkJoinedMovie refuses a later moov box unless the first one describes its fragments too.
 func (p *parser) checkJoinedMovie(moov box) {
 	later := &parser{Reader: p.Reader, tracks: map[uint32]*trackState{}, boxCount: p.boxCount}

@@ -159,8 +159,10 @@ func (t *Track) SumDurations() int64 {
 
 // Movie is the tracks of one source.
 type Movie struct {
-	Tracks      []*Track
-	Warnings    []string
+	Tracks   []*Track
+	Warnings []string
+	// Refusal, unless nil, is a defect that refuses a new upload, but not the restore or the edit of a stored one.
+	Refusal     error
 	sampleCount int
 }
 
