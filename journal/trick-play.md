@@ -48,7 +48,7 @@ scrubbed at 2 pictures a second. At up to 16 a second, 125 were. No request fail
 | Shaka Player stalled at 32 times the speed in 1 of 7 runs with its buffer of 10 s. That holds 3 pictures, and a decoder withholds up to as many. | The manual says to raise `bufferingGoal`. Several copies of a picture in one segment would multiply the bytes, and HLS forbids them. |
 | After `cancelTrickPlay`, Chromium showed 27 s of pictures that it had already queued. | The manual says to seek. |
 | Shaka Player stalls on pictures of MPEG-TS with muxed audio, because the buffer lacks the audio. | That tag has no `CODECS`, so Shaka Player ignores it and fetches segments as before. hls.js uses it. |
-| ffmpeg 5.1 takes a trick-mode set for an ordinary stream. With `-map 0` it stopped at the last picture, lost 46 of 720 frames, and exited 0. | A start with its `User-Agent` announces no trick play. |
+| ffmpeg 5.1 takes a trick-mode set for an ordinary stream. With `-map 0` it stopped at the last picture, lost 46 of 720 frames, and exited 0. | A start with its `User-Agent` announces no trick play, and the set has [a final picture](bugs/trick_mode_truncates_ffmpeg.md). |
 
 Checked once, outside the suite: dash.js 5.3.0 and Chromium's own HLS play and seek without requesting a picture, and `createIFramePlayer` of hls.js shows one for a file, a title and a transport stream.
 The console keeps the browser's controls, whose seek bar reports no pointer position, so it has no previews.

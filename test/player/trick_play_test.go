@@ -46,8 +46,10 @@ func (e *environment) testFastForward(t *testing.T) {
 	runFFmpeg(t, directory, sources+h264+"-sc_threshold 0 -c:a aac file.mp4 -an -s 320x180 "+h264+"-sc_threshold 0 high.mp4")
 	file := e.uploadPath(t, &fixture{name: "forward-file"}, path.Join(directory, "file.mp4"))
 	title := e.uploadPath(t, &fixture{name: "forward-title", entry: "."}, directory)
-	require.Len(t, hashStreams(t, proxy+file.DASHPath, "-c copy -map 0"), 2, "ffmpeg would stop at the last picture of a trick-mode set")
+	require.Len(t, hashStreams(t, proxy+file.DASHPath, "-c copy -map 0"), 2, "ffmpeg is offered no trick-mode set")
 	for _, record := range []*api.Video{file, title} {
+		checksums := runFFmpeg(t, "", "-user_agent archiver/1.0 -i", proxy+record.DASHPath, "-map", "0", "-c", "copy", "-f", "framecrc", "-")
+		require.InDelta(t, 120*12, strings.Count(checksums, "\n0,"), 2, "frames that ffmpeg copies beside the trick-mode set")
 		for _, playbackPath := range []string{record.PlaybackPath, record.DASHPath} {
 			p.fastForward(proxy + playbackPath)
 			shownSeconds := testbrowser.Evaluate[[]float64](p.Browser, `shown.filter(seconds => seconds > 20)`)
@@ -57,6 +59,8 @@ func (e *environment) testFastForward(t *testing.T) {
 			require.Contains(t, testbrowser.Evaluate[[]string](p.Browser, `names`), fmt.Sprintf("keyframe-%.0f.m4s", shownSeconds[0]/4))
 			p.run(`player.cancelTrickPlay(), video.currentTime += 0, shown.length = 0`) // The seek drops the decoded pictures.
 			p.waitUntil(`video.playbackRate === 1 && shown.some(seconds => seconds % 4 > 0.5 && seconds % 4 < 3.5)`)
+			p.run(`video.currentTime = 100, player.trickPlay(16)`)
+			p.waitUntil(`video.ended`)
 		}
 	}
 	runFFmpeg(t, directory, "-i file.mp4 -c copy muxed.ts")

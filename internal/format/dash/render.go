@@ -20,14 +20,17 @@ import (
 const maxPlayoutRate = "64"
 
 // Render returns an MPD for the segments that the playlists of m list. Its URLs are paths for hls.Resolve.
-func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) { return render(m, read, nil) }
-
-// RenderWithTrickMode is Render with a trick-mode set for each video set, whose URLs are paths for trickplay.ResolveSource.
-func RenderWithTrickMode(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
-	return render(m, read, trickplay.ListVariants(m))
+func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
+	return render(m, read, nil, false)
 }
 
-func render(m *manifest.Manifest, read ResourceReader, trickVariants []hls.Reference) ([]byte, error) {
+// RenderWithTrickMode is Render with a trick-mode set for each video set, whose URLs are paths for trickplay.ResolveSource.
+// hasFinalPicture repeats the last picture at the end of the video, because ffmpeg ends all streams at the last packet of any.
+func RenderWithTrickMode(m *manifest.Manifest, read ResourceReader, hasFinalPicture bool) ([]byte, error) {
+	return render(m, read, trickplay.ListVariants(m), hasFinalPicture)
+}
+
+func render(m *manifest.Manifest, read ResourceReader, trickVariants []hls.Reference, hasFinalPicture bool) ([]byte, error) {
 	if m.Package == nil && !HasMPD(m) {
 		return nil, fmt.Errorf("%w: not all of its segments are fragmented MP4", ErrNoMPD)
 	}
@@ -63,7 +66,7 @@ func render(m *manifest.Manifest, read ResourceReader, trickVariants []hls.Refer
 	}
 	for _, set := range only.AdaptationSets {
 		if hasTrickMode[set] {
-			only.AdaptationSets = append(only.AdaptationSets, newTrickModeSet(set, len(only.AdaptationSets)))
+			only.AdaptationSets = append(only.AdaptationSets, newTrickModeSet(set, len(only.AdaptationSets), hasFinalPicture))
 		}
 	}
 	encoded, err := xml.Marshal(document{
@@ -99,7 +102,7 @@ func (t *playlistTrack) newAdaptationSet(id int) *adaptationSet {
 }
 
 // newTrickModeSet returns the set of the first pictures of main's segments. Players without trick play ignore it.
-func newTrickModeSet(main *adaptationSet, id int) *adaptationSet {
+func newTrickModeSet(main *adaptationSet, id int, hasFinalPicture bool) *adaptationSet {
 	set := &adaptationSet{ContentType: main.ContentType, level: level{ID: strconv.Itoa(id), MIMEType: main.MIMEType, Essential: []descriptor{{trickModeScheme, main.ID}}}}
 	for _, representation := range main.Representations {
 		if representation.Template == nil {
@@ -107,6 +110,9 @@ func newTrickModeSet(main *adaptationSet, id int) *adaptationSet {
 		}
 		template := *representation.Template
 		template.MediaTemplate = trickplay.DerivePath(template.MediaTemplate)
+		if hasFinalPicture {
+			template.Timeline = append(slices.Clip(template.Timeline), timelineEntry{Duration: 1})
+		}
 		representation.ID, representation.Template = "trick"+representation.ID, &template
 		representation.MaxPlayoutRate, representation.CodingDependency = maxPlayoutRate, "false"
 		set.Representations = append(set.Representations, representation)

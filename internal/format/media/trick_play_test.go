@@ -1,9 +1,11 @@
 package media
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +14,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/track"
 	"github.com/sovira/vodstore/internal/format/trickplay"
 )
 
@@ -21,7 +25,7 @@ func (s *storedVideo) deriveResource(t *testing.T, resourcePath string, maxBytes
 	source, found := trickplay.ResolveSource(s.Manifest, resourcePath)
 	require.True(t, found, resourcePath)
 	content := s.readResource(source)
-	return trickplay.Derive(s.Manifest, &source, func(minBytes int) ([]byte, error) { return content[:min(minBytes, maxBytes, len(content))], nil })
+	return trickplay.Derive(s.Manifest, resourcePath, &source, func(minBytes int) ([]byte, error) { return content[:min(minBytes, maxBytes, len(content))], nil })
 }
 
 // Caches keep these URLs forever. If a digest changes although the stored segments have not, the paths must change too.
@@ -94,7 +98,7 @@ func TestPictureOfATransportStreamEndsWithItsFrame(t *testing.T) {
 			return packets
 		}
 		source := hls.Resource{Kind: hls.KindSegment}
-		picture, err := trickplay.Derive(&manifest.Manifest{Format: manifest.FormatMPEGTS, Renditions: []manifest.Rendition{{Codecs: "avc1.64001e"}}}, &source,
+		picture, err := trickplay.Derive(&manifest.Manifest{Format: manifest.FormatMPEGTS, Renditions: []manifest.Rendition{{Codecs: "avc1.64001e"}}}, "", &source,
 			func(int) ([]byte, error) { return buildPackets(test.payloads), nil })
 		require.NoError(t, err, name)
 		assert.Equal(t, buildPackets(test.expected), picture, name)
@@ -111,4 +115,28 @@ func TestIFrameBandwidthCoversSegmentsOfOneKeyframe(t *testing.T) {
 	_, err = fmt.Sscanf(string(trickplay.RenderTags(stored.Manifest, "")), "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%d", &bitrate)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, bitrate, 8*len(picture)/4)
+}
+
+func TestFinalPictureRepeatsTheLastKeyframeAtTheEnd(t *testing.T) {
+	movie := buildMP4(newVideoTrack(9), newAudioTrack(9))
+	for _, source := range [][]byte{movie, buildArchive(map[string]string{"a.mp4": string(movie)})} {
+		stored := storeBytes(t, source)
+		directory := path.Dir(trickplay.ListVariants(stored.Manifest)[0].Path)
+		last, err := stored.deriveResource(t, directory+"/keyframe-2.m4s", len(source))
+		require.NoError(t, err)
+		final, err := stored.deriveResource(t, directory+"/keyframe-3.m4s", len(source))
+		require.NoError(t, err)
+		require.Equal(t, last[bytes.Index(last, []byte("mdat")):], final[bytes.Index(final, []byte("mdat")):])
+		readStartSeconds := func(segment []byte) float64 {
+			content := slices.Concat(stored.getResource(t, directory+"/init.mp4"), segment)
+			parsed, err := mp4.Demux(track.NewReader(bytes.NewReader(content), int64(len(content))))
+			require.NoError(t, err)
+			return parsed.Tracks[0].ToSeconds(parsed.Tracks[0].StartTime)
+		}
+		require.InDelta(t, 1, readStartSeconds(final)-readStartSeconds(last), 0.001)
+		for _, name := range []string{"keyframe-4.m4s", "keyframe-03.m4s", "keyframe-+3.m4s", "keyframe-3"} {
+			_, found := trickplay.ResolveSource(stored.Manifest, directory+"/"+name)
+			require.False(t, found, name)
+		}
+	}
 }

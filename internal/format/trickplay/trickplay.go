@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/format/hls"
@@ -80,13 +81,29 @@ func ResolveSource(m *manifest.Manifest, resourcePath string) (source hls.Resour
 	if !hasPrefix || !slices.ContainsFunc(ListVariants(m), func(variant hls.Reference) bool { return path.Dir(variant.Path)+"/" == directory }) {
 		return source, false
 	}
-	source, found = hls.Resolve(m, directory+name)
+	if source, found = resolveFinalPicture(m, resourcePath); !found {
+		source, found = hls.Resolve(m, directory+name)
+	}
 	return source, found && (source.Kind == hls.KindPlaylist || source.Kind == hls.KindSegment)
 }
 
-// Derive returns the content for a result of ResolveSource. readPrefix returns the first minBytes of source
+// resolveFinalPicture returns the last segment of a track if resourcePath names the picture of the segment that would follow it.
+func resolveFinalPicture(m *manifest.Manifest, resourcePath string) (source hls.Resource, found bool) {
+	directory, name := path.Split(resourcePath)
+	formatName := func(index int) string { return strconv.Itoa(index) + ".m4s" }
+	index, err := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(name, namePrefix), ".m4s"))
+	if err != nil || name != namePrefix+formatName(index) {
+		return source, false
+	}
+	if _, hasSegment := hls.Resolve(m, directory+formatName(index)); hasSegment {
+		return source, false
+	}
+	return hls.Resolve(m, directory+formatName(index-1))
+}
+
+// Derive returns the content at resourcePath from the result of ResolveSource. readPrefix returns the first minBytes of source
 // or more, or all of it if it is shorter.
-func Derive(m *manifest.Manifest, source *hls.Resource, readPrefix func(minBytes int) ([]byte, error)) ([]byte, error) {
+func Derive(m *manifest.Manifest, resourcePath string, source *hls.Resource, readPrefix func(minBytes int) ([]byte, error)) ([]byte, error) {
 	switch {
 	case source.Kind == hls.KindPlaylist:
 		playlist, err := readPrefix(int(source.Size()))
@@ -98,7 +115,8 @@ func Derive(m *manifest.Manifest, source *hls.Resource, readPrefix func(minBytes
 		}
 		return mpegts.ExtractFirstPicture(readPrefix, len(source.Body), syntax)
 	}
-	return mp4.ExtractFirstSample(readPrefix)
+	_, isFinal := resolveFinalPicture(m, resourcePath)
+	return mp4.ExtractFirstSample(readPrefix, isFinal)
 }
 
 // convertPlaylist returns the I-frame playlist of a generated media playlist. They share the init segment.

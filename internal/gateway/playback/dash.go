@@ -29,8 +29,8 @@ const (
 )
 
 type mpdKey struct {
-	version      video.Version
-	hasTrickMode bool
+	version                       video.Version
+	hasTrickMode, hasFinalPicture bool
 }
 
 func newMPDCache() *otter.Cache[mpdKey, dash.SplitMPD] {
@@ -60,7 +60,7 @@ func AddManifestFields(record *api.Video, m *manifest.Manifest) {
 
 // renderStart returns the pieces of a stream's first document. A package without playlists starts with its MPD in any case.
 func (s *Server) renderStart(request *http.Request, version *versions.Version, uriPrefix string) (contentType string, pieces [][]byte, err error) {
-	m, key := version.Layout.Manifest, mpdKey{version.GetPlacement().Version, s.announcesTrickPlay(request)}
+	m, key := version.Layout.Manifest, mpdKey{version.GetPlacement().Version, s.announcesTrickPlay(request), s.Catalog.GetFormatLevel() >= finalPictureFormatLevel}
 	if !isDASHStart(request) && (m.Package == nil || m.Package.Multivariant != "") {
 		if pieces = [][]byte{hls.RenderMultivariant(m, uriPrefix)}; key.hasTrickMode {
 			pieces = append(pieces, trickplay.RenderTags(m, uriPrefix))
@@ -72,7 +72,7 @@ func (s *Server) renderStart(request *http.Request, version *versions.Version, u
 		uploadedPath = m.Package.MPDPath
 	}
 	mpd, err := s.files.mpds.Get(request.Context(), key, otter.LoaderFunc[mpdKey, dash.SplitMPD](func(ctx context.Context, _ mpdKey) (dash.SplitMPD, error) {
-		text, err := loadMPD(m, uploadedPath, key.hasTrickMode, s.mpdMemory.LimitReader(context.WithoutCancel(ctx), m.Objects, s.files.newSharedReader(ctx, version)))
+		text, err := loadMPD(m, uploadedPath, key, s.mpdMemory.LimitReader(context.WithoutCancel(ctx), m.Objects, s.files.newSharedReader(ctx, version)))
 		if err != nil {
 			return nil, err
 		}
@@ -84,12 +84,12 @@ func (s *Server) renderStart(request *http.Request, version *versions.Version, u
 	return hls.MPDContentType, pieces, err
 }
 
-func loadMPD(m *manifest.Manifest, uploadedPath string, hasTrickMode bool, read dash.ResourceReader) ([]byte, error) {
+func loadMPD(m *manifest.Manifest, uploadedPath string, key mpdKey, read dash.ResourceReader) ([]byte, error) {
 	if uploaded, found := hls.Resolve(m, uploadedPath); found {
 		text, err := read(uploaded)
 		return []byte(text), err
-	} else if hasTrickMode {
-		return dash.RenderWithTrickMode(m, read)
+	} else if key.hasTrickMode {
+		return dash.RenderWithTrickMode(m, read, key.hasFinalPicture)
 	}
 	return dash.Render(m, read)
 }

@@ -116,7 +116,7 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 		setTitleCacheHeaders(header, resourcePath)
 	}
 	return &streamRequest{
-		server: s, body: s.Sender.NewBody(), request: request, version: version, resource: resource,
+		server: s, body: s.Sender.NewBody(), request: request, version: version, resourcePath: resourcePath, resource: resource,
 		streamID: claims.StreamID, startedAt: s.getStartTime(claims, version.GetPlacement().Availability.Period, now), arrivedAt: now, isForwarded: isForwarded,
 		isTrickPlay: trickplay.IsDerivedPath(version.Layout.Manifest, resourcePath),
 	}, nil

@@ -26,6 +26,7 @@ type streamRequest struct {
 	isForwarded  bool
 	hasSentSlice bool
 	isTrickPlay  bool // The response is derived from resource.
+	resourcePath string
 	resource     hls.Resource
 	timing       loadTiming
 	// The following fields describe the slice being loaded.

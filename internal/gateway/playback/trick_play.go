@@ -10,11 +10,11 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-// trickPlayFormatLevel is that from which every gateway serves the paths that a start announces.
-const trickPlayFormatLevel = 5
+// From these levels on, every gateway serves the paths that a start announces.
+const trickPlayFormatLevel, finalPictureFormatLevel = 5, 6
 
 // announcesTrickPlay makes an exception for ffmpeg, which takes a trick-mode set for an ordinary stream, and with -map 0
-// ends all streams at its last picture. No cache stores a start.
+// would copy its pictures too. No cache stores a start.
 func (s *Server) announcesTrickPlay(start *http.Request) bool {
 	return s.Catalog.GetFormatLevel() >= trickPlayFormatLevel && !strings.HasPrefix(start.UserAgent(), "Lavf/")
 }
@@ -50,7 +50,7 @@ func (s *streamRequest) deriveContent() ([]byte, error) {
 		}
 		defer s.endLoad()
 	}
-	content, err := trickplay.Derive(s.version.Layout.Manifest, &source, func(minBytes int) (_ []byte, err error) {
+	content, err := trickplay.Derive(s.version.Layout.Manifest, s.resourcePath, &source, func(minBytes int) (_ []byte, err error) {
 		for size := source.Size(); err == nil && int64(len(prefix)) < min(int64(minBytes), size); {
 			slice := source.SelectRange(int64(len(prefix)), size).Slices[0]
 			s.object = getObjectKey(s.version, slice.Object)

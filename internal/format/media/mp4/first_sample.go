@@ -10,8 +10,9 @@ import (
 )
 
 // ExtractFirstSample converts a segment that starts with the result of AppendFragmentHeader into one that has only
-// its first sample, which lasts as long as all did. readPrefix returns the first minBytes or more, or the whole segment.
-func ExtractFirstSample(readPrefix func(minBytes int) ([]byte, error)) ([]byte, error) {
+// its first sample, which lasts as long as all did. With isAtEnd, it starts where they end, and lasts one tick.
+// readPrefix returns the first minBytes or more, or the whole segment.
+func ExtractFirstSample(readPrefix func(minBytes int) ([]byte, error), isAtEnd bool) ([]byte, error) {
 	readAtLeast := func(byteCount int) ([]byte, error) {
 		prefix, err := readPrefix(byteCount)
 		if err == nil && len(prefix) < byteCount {
@@ -37,6 +38,9 @@ func ExtractFirstSample(readPrefix func(minBytes int) ([]byte, error)) ([]byte, 
 	}
 	first := state.Samples[0]
 	first.Duration = uint32(min(state.SumDurations(), math.MaxInt32))
+	if isAtEnd {
+		state.StartTime, first.Duration = state.StartTime+state.SumDurations(), 1
+	}
 	if prefix, err = readAtLeast(int(first.Offset) + int(first.Size)); err != nil {
 		return nil, err
 	}
