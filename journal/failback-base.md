@@ -40,4 +40,5 @@ The seeded histories now run under clock skew without an exemption. They compare
 - A standby skipped a replaced version because its own copy had expired.
 - A delete and an undelete beside an upload on the other site were not reported.
 
-The checker of the standby's lease allows two things that are no takedowns: its current version plays after an expiry until the successor arrives, and so does the link of a conflicting version that is older than its video.
+The checker of the standby's lease allows one thing that is no takedown: the link of a conflicting version that is older than its video plays until the successor arrives.
+It also allowed an expired version, which hid [standby_misses_purge_after_expiry](bugs/standby_misses_purge_after_expiry.md).

@@ -332,3 +332,27 @@ func TestEstimatedFailbackDependsOnNoClock(t *testing.T) {
 		}
 	})
 }
+
+// The primary acknowledges a purge of an expired version without a record, so the expiry must end it on the standby.
+func TestStandbyServesNoVersionThatWasPurgedAfterItsExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, mirror, upload, expire")
+		_, err := s.primary.catalog.PurgeRetainedVersions(t.Context(), s.ids[0], &s.uploads[s.ids[0]][0].Version, video.Precondition{})
+		require.NoError(t, err)
+		s.mirrorVideo(false)
+		require.Empty(t, s.readPermissions(s.standby, s.ids[0]))
+		s.mirrorVideo(true)
+		require.Contains(t, s.describeVideo(s.standby, s.ids[0]), "v1 IsWithdrawn:false")
+	})
+}
+
+func TestUndeleteOnAPromotedStandbyServesNoVersionThatWasPurgedAfterItsExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, mirror, upload, expire, purge, delete, mirror, promote, promoted undelete")
+		require.Contains(t, s.describeVideo(s.standby, s.ids[0]), "v0 IsWithdrawn:true")
+	})
+}

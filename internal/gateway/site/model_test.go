@@ -262,19 +262,7 @@ func (s *simulation) recordPermissions(id string) {
 	if timeline := s.timelines[id]; len(timeline) > 0 {
 		timeline[len(timeline)-1].endedAt = time.Now()
 	}
-	allowed := s.readPermissions(s.primary, id)
-	s.timelines[id] = append(s.timelines[id], &period{permissions: allowed})
-	state, err := s.primary.catalog.GetVideoState(s.Context(), id)
-	require.NoError(s, err)
-	// An expiry is no takedown, so the standby's current version plays until its successor arrives.
-	for index, upload := range s.uploads[id] {
-		if current := state.GetCurrent(); current != nil && current.Availability.Allows(time.Now()) && !hasSibling(state, upload.Version) && slices.ContainsFunc(state.Expired, upload.Version.IsSibling) {
-			allowed[fmt.Sprint("v", index)] = true
-			for _, filePath := range filePaths {
-				allowed[fmt.Sprint("v", index, "/", filePath)] = state.DenyList == nil || !state.DenyList.NewMatcher().Hides(filePath)
-			}
-		}
-	}
+	s.timelines[id] = append(s.timelines[id], &period{permissions: s.readPermissions(s.primary, id)})
 }
 
 // checkStandby requires that it serves only what the primary has served since the start of its lease.

@@ -33,6 +33,7 @@ type partition struct {
 	currents     map[*modelSite]map[string]*video.Placement
 	versions     map[*modelSite]map[string]map[int]string
 	purged       []video.Reference
+	expired      []video.Version
 }
 
 func (s *simulation) promoteStandby() *partition {
@@ -94,6 +95,7 @@ func (p *partition) recordStates() {
 			p.currents[writer][id], _ = writer.catalog.GetVideo(p.Context(), id) // describeVideo has checked the error.
 			state, err := writer.catalog.GetVideoState(p.Context(), id)
 			require.NoError(p, err)
+			p.expired = append(p.expired, state.Expired...)
 			for version := range state.RemovalOrders {
 				if !hasSibling(state, version) && !slices.Contains(state.Expired, version) { // An operator may have published a sibling after an earlier conflict.
 					p.purged = append(p.purged, video.Reference{ID: id, Version: version})
@@ -126,13 +128,17 @@ func (p *partition) isPurged(placement *video.Placement) bool {
 func (p *partition) checkVersionsAreStored(id string) {
 	for writer, currents := range p.currents {
 		current := currents[id]
-		if current == nil || p.isPurged(current) {
-			continue
-		} else if p.findUpload(&current.Record) == p.promotedIndexes[id] && p.hasExpired(id, current.Version) { // The other site has replaced it.
+		if current == nil || p.isPurged(current) || p.isExpiredBase(writer, current) {
 			continue
 		}
 		require.True(p, p.isStored(id, current.Version), "neither site has v%d of video %s, which was current on %s", p.findUpload(&current.Record), id, writer.clusterID)
 	}
+}
+
+// isExpiredBase reports whether writer has had current since the promotion, while the other site has replaced it, and expired it before the failback.
+func (p *partition) isExpiredBase(writer *modelSite, current *video.Placement) bool {
+	isRestored := slices.Contains(p.writes[writer][current.ID], "rollback") || slices.Contains(p.writes[writer][current.ID], "undelete")
+	return !isRestored && p.findUpload(&current.Record) == p.promotedIndexes[current.ID] && slices.ContainsFunc(p.expired, current.Version.IsSibling)
 }
 
 func (p *partition) hasStateOnEitherSite(id string, isAccepted func(*catalog.VideoState) bool) bool {

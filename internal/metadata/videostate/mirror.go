@@ -73,7 +73,7 @@ func (a Mirror) apply(t *transition) error {
 	case t.Current != nil && a.isDeleted(t.Current):
 		deleted := *t.Current
 		deleted.Availability = deleted.Availability.Intersect(a.Source.DeletedAvailability) // An undelete after a promotion must not publish it.
-		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemovedEarly(deleted.Version) && len(a.Source.Versions) > 0
+		deleted.Availability.IsWithdrawn = deleted.Availability.IsWithdrawn || a.Source.HasRemoved(deleted.Version) && len(a.Source.Versions) > 0
 		t.Current, t.Actor = &deleted, cmp.Or(a.Source.Deleter, t.Actor)
 		return Delete{TrashRetention: a.RetainFor, Order: deletionOrder, DeletedAt: a.Source.Deletion.DeletedAt}.apply(t)
 	case a.FindConflict(&t.State) != "":
@@ -96,8 +96,8 @@ func (a Mirror) apply(t *transition) error {
 		a.restoreSibling(t, t.FindSibling(source.Version), source)
 	case t.Current == nil:
 		return nil
-	default: // The outdated version gets no permission that was meant for its successor.
-		a.restrictCurrent(t, source.Availability.Intersect(video.Availability{IsWithdrawn: a.Source.HasRemovedEarly(t.Current.Version)}))
+	default: // The outdated version gets no permission that was meant for its successor. Its expiry ends it too, because a later purge has no record.
+		a.restrictCurrent(t, source.Availability.Intersect(video.Availability{IsWithdrawn: a.Source.HasRemoved(t.Current.Version)}))
 	}
 	if a.alignRetained(t); len(t.Changes) > 0 || !t.Current.Version.IsSibling(source.Version) {
 		return nil
