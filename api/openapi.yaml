@@ -645,7 +645,14 @@ paths:
               schema:
                 allOf:
                   - {$ref: "#/components/schemas/Restrictions"}
-                  - {type: object, properties: {versions: {type: array, items: {type: string}, description: The current and the replaced versions.}}}
+                  - type: object
+                    properties:
+                      versions: {type: array, items: {type: string}, description: The current and the replaced versions.}
+                      orders:
+                        type: object
+                        description: Decimal numbers that increase with each change of their kind.
+                        properties: {delete: {type: string}, availability: {type: string}, hides: {type: string}}
+                      delete_restored: {type: boolean, description: Only a restore has deleted the video.}
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: addRestrictions
@@ -657,14 +664,13 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Restrictions"}}}
       responses:
         "200":
-          description: The ID has the takedowns, unless the request is repeated.
+          description: The ID has the takedowns.
           content:
             application/json:
               schema:
                 type: object
                 properties:
                   changed: {type: boolean}
-                  repeated: {type: boolean, description: "The same takedowns were the last that were added to this version, so a later publish stands."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/videos/{id}/availability:
@@ -1443,6 +1449,10 @@ components:
         withdrawn: {type: boolean}
         period: {$ref: "#/components/schemas/Period"}
         hides: {$ref: "#/components/schemas/Hides"}
+        restored:
+          type: object
+          description: Identifies the takedowns that a restore has applied, so that the next one does not repeat them. Each POST replaces it.
+          properties: {availability_digest: {type: string}, hides_digest: {type: string}, delete_order: {type: string}, delete_pending: {type: boolean}}
     Hides:
       type: array
       items:

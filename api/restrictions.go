@@ -7,6 +7,26 @@ type Restrictions struct {
 	IsWithdrawn bool        `json:"withdrawn,omitempty"`
 	Period      Period      `json:"period,omitzero"`
 	Hides       []HideEntry `json:"hides,omitempty"`
+	// Restored is stored with the takedowns, and replaces the previous value.
+	Restored RestoreState `json:"restored,omitzero"`
+}
+
+// RestoreState identifies the takedowns of an export that a restore has applied to an ID, so that the next one does not repeat them.
+type RestoreState struct {
+	AvailabilityDigest uint64 `json:"availability_digest,omitempty,string"`
+	HidesDigest        uint64 `json:"hides_digest,omitempty,string"`
+	// DeleteOrder is the export's order of the delete.
+	DeleteOrder uint64 `json:"delete_order,omitempty,string"`
+	// IsDeletePending means that the restore has yet to delete the video, or to confirm that.
+	IsDeletePending bool `json:"delete_pending,omitempty"`
+}
+
+// RestrictionOrders are times of a cluster, in nanoseconds. Each increases with every change of its kind.
+type RestrictionOrders struct {
+	Delete uint64 `json:"delete,omitempty,string"`
+	// Availability increases with each new current version too.
+	Availability uint64 `json:"availability,omitempty,string"`
+	Hides        uint64 `json:"hides,omitempty,string"`
 }
 
 // HideEntry hides the files of Pattern, except those of Exceptions.
@@ -19,12 +39,13 @@ type HideEntry struct {
 type StoredRestrictions struct {
 	Restrictions
 	// Versions are the current and the replaced ones. Any other is deleted, purged or expired.
-	Versions []string `json:"versions,omitempty"`
+	Versions []string          `json:"versions,omitempty"`
+	Orders   RestrictionOrders `json:"orders,omitzero"`
+	// IsDeleteRestored means that only a restore has deleted the video.
+	IsDeleteRestored bool `json:"delete_restored,omitempty"`
 }
 
 // AddedRestrictions is the response of POST /v1/videos/{id}/restrictions.
 type AddedRestrictions struct {
 	IsChanged bool `json:"changed"`
-	// IsRepeated means that the same restrictions were the last that were added to this version, so that the request had no effect.
-	IsRepeated bool `json:"repeated"`
 }

@@ -8,7 +8,7 @@ first, and they played. `--take-over` then removed those takedowns from the expo
 **Cause:** Equal content returned before any comparison of the settings, so that changes in the new cluster would stand.
 
 **Fix:** A restore adds the record's restrictions with `POST /restrictions` ([restrictions](../restrictions.md)), and
-moves a deleted video to the trash. The cluster remembers a digest of the last ones that it has added to a version, so a
+moves a deleted video to the trash. The cluster [remembers](../restore-state.md) which ones it has added, so a
 publish after the restore stands until the export has another takedown. The restore reports a withdrawal or period that
 only the cluster has, and keeps it, also with `--replace`.
 

@@ -83,6 +83,135 @@ func TestRestoreHasEveryTakedownOfTheExport(t *testing.T) {
 	require.Equal(t, "reimported: withdrawn\n", f.target.requireSuccess(t, "availability", "reimported"))
 }
 
+// repeatRestore exports the changes of the source, and restores them.
+func (f *exportFixture) repeatRestore(flags ...string) {
+	f.t.Helper()
+	f.mirror("0 failed")
+	f.run(f.target, 0, "0 failed", append([]string{"import", exportURL}, flags...)...)
+}
+
+func (f *exportFixture) requireAbsentVideos(ids ...string) {
+	f.t.Helper()
+	for _, id := range ids {
+		_, err := f.target.client.GetVideo(f.t.Context(), id)
+		require.True(f.t, client.HasStatus(err, http.StatusNotFound), "%s: %v", id, err)
+	}
+}
+
+func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
+	t.Parallel()
+	shared := startExportFixture(t)
+	runSubtest := func(name string, run func(*testing.T, *exportFixture)) {
+		t.Run(name, func(t *testing.T) {
+			shared.t = t
+			run(t, shared)
+		})
+	}
+	runSubtest("a later record supersedes only a restored delete", testLaterRecordSupersedesDelete)
+	runSubtest("a delete covers earlier versions", testDeleteCoversEarlierVersions)
+	runSubtest("a failed delete is completed", testFailedDeleteIsCompleted)
+	runSubtest("each takedown applies once", testEachTakedownAppliesOnce)
+	runSubtest("a take-over keeps a record that follows a restored delete", func(t *testing.T, f *exportFixture) {
+		f.upload("late", generateClip(1), client.UploadOptions{})
+		f.mirror("0 failed")
+		f.source.requireSuccess(t, "delete", "late")
+		f.repeatRestore()
+		f.source.requireSuccess(t, "undelete", "late")
+		f.mirror("0 failed")
+		f.run(f.target, 1, "late\ta restore has deleted it", "mirror", "--to="+exportURL, "--take-over", "--retention=0s")
+		f.run(f.target, 1, "copied\tlate", "import", exportURL) // The export has the failure until its next run.
+		f.run(f.target, 0, "0 failed", "mirror", "--to="+exportURL)
+	})
+}
+
+func testLaterRecordSupersedesDelete(t *testing.T, f *exportFixture) {
+	f.upload("trashed", generateClip(1), client.UploadOptions{})
+	f.upload("deleted-twice", generateClip(2), client.UploadOptions{})
+	f.repeatRestore()
+	f.upload("undeleted", generateClip(3), client.UploadOptions{})
+	f.upload("reused", generateClip(4), client.UploadOptions{})
+	f.mirror("0 failed")
+	f.source.requireSuccess(t, "delete", "trashed", "deleted-twice", "undeleted", "reused")
+	f.repeatRestore()
+	f.requireAbsentVideos("trashed", "deleted-twice", "undeleted", "reused")
+	require.NoError(t, f.target.client.DeleteVideo(t.Context(), "deleted-twice"))
+	f.source.requireSuccess(t, "undelete", "trashed", "deleted-twice", "undeleted")
+	f.upload("reused", generateClip(5), client.UploadOptions{})
+	f.repeatRestore()
+	f.requireSameSettings("trashed", "undeleted", "reused")
+	f.target.requireSuccess(t, "delete", "undeleted")
+	f.repeatRestore()
+	f.requireAbsentVideos("deleted-twice", "undeleted")
+}
+
+func testDeleteCoversEarlierVersions(t *testing.T, f *exportFixture) {
+	for _, id := range []string{"replaced", "recreated", "overwritten", "old-record"} {
+		f.upload(id, generateClip(1), client.UploadOptions{})
+	}
+	f.repeatRestore()
+	f.source.requireSuccess(t, "delete", "recreated")
+	for _, id := range []string{"replaced", "recreated", "old-record"} {
+		f.upload(id, generateClip(2), client.UploadOptions{})
+	}
+	content := generateClip(3)
+	_, err := f.target.client.Upload(t.Context(), "overwritten", bytes.NewReader(content), int64(len(content)), client.UploadOptions{})
+	require.NoError(t, err)
+	f.mirror("0 failed")
+	f.source.requireSuccess(t, "delete", "replaced", "overwritten", "old-record")
+	f.mirror("0 failed")
+	f.removeField("old-record", "orders")
+	f.removeField("old-record", "history")
+	f.run(f.target, 1, "pass --replace to delete it", "import", exportURL)
+	f.requireAbsentVideos("replaced")
+	f.requireSameSettings("recreated")
+	restrictions, err := f.target.client.GetRestrictions(t.Context(), "recreated")
+	require.NoError(t, err)
+	require.Len(t, restrictions.Versions, 1, "the deleted version is expected in the trash")
+	f.run(f.target, 0, "omitted\toverwritten", "import", exportURL, "--replace")
+	f.requireAbsentVideos("old-record")
+	require.Equal(t, "overwritten: available\n", f.target.requireSuccess(t, "availability", "overwritten"))
+}
+
+func testFailedDeleteIsCompleted(t *testing.T, f *exportFixture) {
+	f.upload("film", generateClip(1), client.UploadOptions{})
+	f.repeatRestore()
+	f.source.requireSuccess(t, "delete", "film")
+	f.mirror("0 failed")
+	flags := f.target.startInterceptingProxy(t, func(request *http.Request) {
+		if request.Method == http.MethodDelete {
+			request.URL.RawQuery = "unknown"
+		}
+	})
+	f.run(f.target, 1, "failed\tfilm", append([]string{"import", exportURL}, flags...)...)
+	f.repeatRestore()
+	f.requireAbsentVideos("film")
+	f.target.requireSuccess(t, "undelete", "film")
+	f.repeatRestore()
+	require.Equal(t, "film: available\n", f.target.requireSuccess(t, "availability", "film"))
+}
+
+func testEachTakedownAppliesOnce(t *testing.T, f *exportFixture) {
+	f.uploadPackage("package")
+	for range 2 {
+		f.source.requireSuccess(t, "withdraw", "package")
+		f.source.requireSuccess(t, "files", "hide", "package", "--pattern=poster.jpg")
+		f.repeatRestore()
+		require.Equal(t, "package: withdrawn\n", f.target.requireSuccess(t, "availability", "package"))
+		require.Len(t, f.getHides(f.target, "package"), 1)
+		for _, cluster := range []*fixture{f.source, f.target} {
+			cluster.requireSuccess(t, "publish", "package")
+			cluster.requireSuccess(t, "files", "publish", "package", "--pattern=poster.jpg")
+		}
+	}
+	f.source.requireSuccess(t, "withdraw", "package")
+	f.repeatRestore()
+	f.target.requireSuccess(t, "publish", "package")
+	f.source.requireSuccess(t, "files", "hide", "package", "--pattern=stills")
+	f.repeatRestore()
+	require.Equal(t, "package: available\n", f.target.requireSuccess(t, "availability", "package"))
+	require.Len(t, f.getHides(f.target, "package"), 1)
+}
+
 func TestDelayedWriteOfAFormerExporterIsReportedAndRepaired(t *testing.T) {
 	t.Parallel()
 	f := startExportFixture(t)

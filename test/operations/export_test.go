@@ -165,7 +165,7 @@ func TestExportAndRestore(t *testing.T) {
 // testInterruptedRestore fails the restore between the upload of the withdrawn package and its withdrawal.
 func (f *exportFixture) testInterruptedRestore() {
 	flags := f.target.startInterceptingProxy(f.t, func(request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, "/package/restrictions") {
+		if request.Method == http.MethodPost && strings.HasSuffix(request.URL.Path, "/package/restrictions") {
 			request.URL.RawQuery = "unknown"
 		}
 	})

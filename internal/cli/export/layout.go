@@ -51,6 +51,9 @@ type record struct {
 	Files []sourceFile `json:"files"`
 	// DeletedAt is when the export has learned of the video's delete.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
+	// Orders distinguish equal takedowns. A record of v0.8.0 has neither these nor History.
+	Orders  api.RestrictionOrders `json:"orders,omitzero"`
+	History contentHistory        `json:"history,omitzero"`
 }
 
 // sourceFile is a range of the source that is stored as an object.

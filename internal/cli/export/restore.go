@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/cli/s3bucket"
 	"github.com/sovira/vodstore/internal/format/media"
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const resumableBytes = 64 << 20
@@ -69,96 +66,6 @@ func (r *Restore) Run(ctx context.Context) error {
 	return errors.Join(results.finish(results.counts[outcomeFailed]), source.checkComplete(ctx))
 }
 
-// restoreVideo keeps the restrictions of both the export and the cluster, because their order is unknown.
-func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, error) {
-	stored, err := r.Client.GetVideo(ctx, exported.ID)
-	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
-		return outcomeFailed, err
-	}
-	isDeleted, hasContent := !exported.DeletedAt.IsZero() || command.WasDeleted(err), stored != nil && stored.SHA256 == exported.SHA256
-	isOmitted := isDeleted && (!r.IncludesDeleted || exported.Size == 0)
-	exported.restrictAvailability(video.Availability{IsWithdrawn: isDeleted && (hasContent || !isOmitted)})
-	switch {
-	case isOmitted:
-		return r.omitDeletedVideo(ctx, exported, stored)
-	case hasContent && !isRestoring(stored):
-		return r.updateVideo(ctx, exported, stored)
-	case stored != nil && !hasContent && !r.Replaces:
-		return outcomeFailed, fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it", exported.ID)
-	case r.IsDryRun:
-		return outcomeNew, nil
-	case hasContent:
-		return outcomeUpdated, r.applySettings(ctx, exported, stored, nil)
-	}
-	options := client.UploadOptions{Precondition: client.Precondition{IfAbsent: true, IfNotDeleted: !r.IncludesDeleted}, SegmentBytes: exported.SegmentBytes, SourceName: exported.SourceName}
-	if stored != nil {
-		options.Precondition = client.Precondition{IfVersion: stored.Version}
-	}
-	if exported.isRestricted() || len(exported.PublicPatterns) > 0 {
-		options.Period = api.RestoringPeriod
-	}
-	uploaded, err := r.uploadSource(ctx, exported, options)
-	if isRefused := client.HasStatus(err, http.StatusUnsupportedMediaType) || client.HasStatus(err, http.StatusUnprocessableEntity); isRefused && options.Period.From.IsZero() {
-		options.Period = api.RestoringPeriod // An earlier release may have accepted the source.
-		uploaded, err = r.uploadSource(ctx, exported, options)
-	}
-	if err != nil || options.Period.From.IsZero() {
-		return outcomeCopied, err
-	}
-	return outcomeCopied, r.applySettings(ctx, exported, uploaded, stored)
-}
-
-// omitDeletedVideo deletes what an earlier restore has stored, unless that had the delete too. Other content gets only the hides.
-func (r *Restore) omitDeletedVideo(ctx context.Context, exported *record, stored *api.Video) (outcome, error) {
-	hasContent := stored != nil && stored.SHA256 == exported.SHA256
-	if stored != nil && !hasContent {
-		exported.IsWithdrawn, exported.Period = false, api.Period{}
-	}
-	result, err := r.addRestrictions(ctx, exported, stored)
-	switch {
-	case err != nil:
-		return outcomeFailed, err
-	case !hasContent && exported.Size == 0:
-		return "", nil
-	case !hasContent:
-		return outcomeOmitted, omission("it was deleted; pass --reimport to store it again")
-	case result.IsRepeated:
-		return outcomeUnchanged, nil
-	case r.IsDryRun:
-		return outcomeDeleted, nil
-	}
-	err = r.Client.DeleteVideoIf(ctx, exported.ID, client.Precondition{IfVersion: stored.Version})
-	if client.HasStatus(err, http.StatusForbidden) {
-		err = errors.New("the export records its delete, but the token lacks the scope delete, so it is only withdrawn")
-	}
-	return outcomeDeleted, err
-}
-
-// updateVideo takes a video that has the content already.
-func (r *Restore) updateVideo(ctx context.Context, exported *record, stored *api.Video) (outcome, error) {
-	result, err := r.addRestrictions(ctx, exported, stored)
-	if err != nil || result.IsChanged {
-		return outcomeUpdated, err
-	} else if getStoredAvailability(stored).Restricts(exported.getAvailability()) {
-		return outcomeOmitted, omission("the cluster has it with a withdrawal or a period that the export lacks, which is kept")
-	}
-	return outcomeUnchanged, nil
-}
-
-// addRestrictions takes the video of the cluster, or nil.
-func (r *Restore) addRestrictions(ctx context.Context, exported *record, stored *api.Video) (result api.AddedRestrictions, err error) {
-	if r.IsDryRun || !exported.isRestricted() {
-		return result, nil
-	}
-	files := &api.PublicFiles{}
-	if exported.lacksExceptions() && stored != nil && stored.SHA256 == exported.SHA256 {
-		if files, err = r.Client.GetPublicFiles(ctx, exported.ID); err != nil {
-			return result, err
-		}
-	}
-	return r.Client.AddRestrictions(ctx, exported.ID, exported.getRestrictions(files.Unreferenced))
-}
-
 func (r *Restore) uploadSource(ctx context.Context, exported *record, options client.UploadOptions) (stored *api.Video, err error) {
 	err = withStagingFile(r.WorkDirectory, func(source *os.File) (err error) {
 		if err := (archive{r.Bucket}).assembleSource(ctx, exported, source); err != nil {
@@ -172,20 +79,4 @@ func (r *Restore) uploadSource(ctx context.Context, exported *record, options cl
 		return err
 	})
 	return stored, err
-}
-
-// applySettings ends api.RestoringPeriod with its last request. It keeps the period of replaced, which may be nil.
-func (r *Restore) applySettings(ctx context.Context, exported *record, stored, replaced *api.Video) error {
-	exported.restrictAvailability(getStoredAvailability(replaced))
-	if _, err := r.addRestrictions(ctx, exported, stored); err != nil {
-		return err
-	}
-	if len(exported.PublicPatterns) > 0 {
-		update := api.PublicFilesUpdate{Patterns: exported.PublicPatterns, Additive: true, KeepHidden: true}
-		if err := r.Client.UpdatePublicFiles(ctx, exported.ID, update, client.Precondition{IfVersion: stored.Version}); err != nil {
-			return err
-		}
-	}
-	_, err := r.Client.SetPeriod(ctx, exported.ID, exported.Period)
-	return err
 }

@@ -1,11 +1,42 @@
 package export
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 )
+
+// readRestrictions returns none from a gateway of v0.8.0, which lacks the route.
+func readRestrictions(ctx context.Context, connection *client.Client, id string) (api.StoredRestrictions, error) {
+	stored, err := connection.GetRestrictions(ctx, id)
+	if client.HasStatus(err, http.StatusNotFound) {
+		return api.StoredRestrictions{}, nil
+	}
+	return stored, err
+}
+
+// getRestoreState returns the state that follows previous once the takedowns of the record are applied.
+func (r *record) getRestoreState(previous api.RestoreState) api.RestoreState {
+	state := api.RestoreState{DeleteOrder: previous.DeleteOrder}
+	if from, until := r.Period.FormatBounds(); !r.getAvailability().IsZero() {
+		state.AvailabilityDigest = xxh3.HashString(fmt.Sprintf("%t %q %q %d", r.IsWithdrawn, from, until, r.Orders.Availability))
+	}
+	if len(r.Hides)+len(r.HiddenPatterns) > 0 {
+		state.HidesDigest = xxh3.HashString(fmt.Sprintf("%q %d", r.getRestrictions(nil).Hides, r.Orders.Hides))
+	}
+	if !r.DeletedAt.IsZero() {
+		state.DeleteOrder = cmp.Or(r.Orders.Delete, uint64(r.DeletedAt.UnixNano()))
+	}
+	return state
+}
 
 func (r *record) getAvailability() video.Availability {
 	return video.Availability{Period: video.Period(r.Period), IsWithdrawn: r.IsWithdrawn}
@@ -24,7 +55,7 @@ func (r *record) restrictAvailability(other video.Availability) {
 func (r *record) addRestrictions(stored *api.StoredRestrictions) {
 	isRemoved := len(stored.Versions) > 0 && !slices.Contains(stored.Versions, r.Version)
 	r.restrictAvailability(video.Availability{Period: video.Period(stored.Period), IsWithdrawn: stored.IsWithdrawn || isRemoved})
-	r.Hides = stored.Hides
+	r.Hides, r.Orders = stored.Hides, stored.Orders
 }
 
 // getRestrictions takes the unreferenced files of the video, or nil. Only a record of v0.8.0, which has no exceptions, needs them.

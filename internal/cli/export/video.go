@@ -65,7 +65,10 @@ func (e *exporter) exportCurrentVersion(ctx context.Context, id string, mayLackF
 	case settings.Period.From.Equal(api.RestoringPeriod.From):
 		return outcomeOmitted, omission("its restore is incomplete, so it lacks its settings: run vodstore import again")
 	}
-	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings)}
+	next, err := e.buildRecord(ctx, settings, previous)
+	if err != nil {
+		return outcomeFailed, err
+	}
 	if previous == nil || previous.Directory != next.Directory || !previous.DeletedAt.IsZero() || mayLackFiles {
 		if err := e.restrictRecord(ctx, previous); err != nil {
 			return outcomeFailed, err
@@ -75,6 +78,20 @@ func (e *exporter) exportCurrentVersion(ctx context.Context, id string, mayLackF
 		return outcomeUnchanged, nil
 	}
 	return outcomeUpdated, e.writeRecord(ctx, next)
+}
+
+// buildRecord returns a record without Files. previous may be nil.
+func (e *exporter) buildRecord(ctx context.Context, settings *api.VideoSettings, previous *record) (*record, error) {
+	stored, err := readRestrictions(ctx, e.client, settings.ID)
+	if err == nil && previous == nil {
+		previous, err = readJSON[record](ctx, e.archive, formatDeletionName(settings.ID))
+	}
+	if err != nil && !errors.Is(err, errInvalidObject) {
+		return nil, err
+	}
+	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings), Orders: stored.Orders}
+	next.inheritHistory(previous, &stored)
+	return next, nil
 }
 
 // restrictRecord applies the takedowns of the ID to previous, which may be nil, because the copy of a new version may take long or fail.
@@ -138,7 +155,9 @@ func (e *exporter) recordDelete(ctx context.Context, id string, previous *record
 	if err != nil || !stored.IsDeleted {
 		return outcomeUnchanged, err // If the video exists again, the change log has an entry for it.
 	} else if previous == nil {
-		return e.updateDeletion(ctx, id, &stored.Restrictions)
+		return e.updateDeletion(ctx, id, &stored)
+	} else if stored.IsDeleteRestored && previous.DeletedAt.IsZero() && previous.Orders.Delete == stored.Restored.DeleteOrder {
+		return outcomeFailed, errors.New("a restore has deleted it, but the export has a later video, which is kept: run vodstore import again")
 	}
 	next := *previous
 	if next.addRestrictions(&stored); !next.DeletedAt.IsZero() {
@@ -154,12 +173,13 @@ func (e *exporter) recordDelete(ctx context.Context, id string, previous *record
 }
 
 // updateDeletion takes the restrictions of a deleted video that has no record.
-func (e *exporter) updateDeletion(ctx context.Context, id string, restrictions *api.Restrictions) (outcome, error) {
+func (e *exporter) updateDeletion(ctx context.Context, id string, restrictions *api.StoredRestrictions) (outcome, error) {
 	previous, err := readJSON[record](ctx, e.archive, formatDeletionName(id))
 	if err != nil && !errors.Is(err, errInvalidObject) {
 		return outcomeFailed, err
 	}
 	next := *cmp.Or(previous, &record{VideoSettings: api.VideoSettings{ID: id}, DeletedAt: time.Now().UTC().Truncate(time.Second)})
+	next.Orders = restrictions.Orders
 	if next.IsWithdrawn, next.Period, next.Hides = restrictions.IsWithdrawn, restrictions.Period, restrictions.Hides; reflect.DeepEqual(&next, previous) {
 		return outcomeUnchanged, nil
 	}
@@ -199,7 +219,7 @@ func (e *exporter) removeUnusedDirectory(ctx context.Context, id, directory stri
 		return err
 	} else if isNamed { // A later restore must still find the delete and the hides.
 		settings := api.VideoSettings{ID: id, SHA256: current.SHA256, IsWithdrawn: current.IsWithdrawn, Period: current.Period, Hides: current.getRestrictions(nil).Hides}
-		if err = e.archive.writeJSON(ctx, formatDeletionName(id), &record{VideoSettings: settings, DeletedAt: current.DeletedAt}); err == nil {
+		if err = e.archive.writeJSON(ctx, formatDeletionName(id), &record{VideoSettings: settings, DeletedAt: current.DeletedAt, Orders: current.Orders, History: current.History}); err == nil {
 			err = e.archive.RemoveObject(ctx, formatRecordName(id))
 		}
 	}

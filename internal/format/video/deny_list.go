@@ -38,8 +38,23 @@ type DenyList struct {
 	Site *Site `cbor:"6,keyasint,omitempty"`
 	// Held is stored here, because the ID has no record.
 	Held HeldAvailability `cbor:"7,keyasint,omitzero"`
-	// RestoredDigest identifies the restrictions that a restore has last added, and the version that was current.
-	RestoredDigest uint64 `cbor:"8,keyasint,omitempty"`
+	// Restored is zero unless a restore has applied a takedown.
+	Restored RestoredTakedowns `cbor:"9,keyasint,omitzero"`
+}
+
+// RestoreState is api.RestoreState.
+type RestoreState struct {
+	AvailabilityDigest uint64 `cbor:"1,keyasint,omitempty"`
+	HidesDigest        uint64 `cbor:"2,keyasint,omitempty"`
+	DeleteOrder        uint64 `cbor:"3,keyasint,omitempty"`
+	IsDeletePending    bool   `cbor:"4,keyasint,omitempty"`
+}
+
+// RestoredTakedowns distinguishes the takedowns of a restore from those of clients.
+type RestoredTakedowns struct {
+	State RestoreState `cbor:"1,keyasint,omitzero"`
+	// TrashOrder is this cluster's order of the last delete that a restore has made.
+	TrashOrder uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // DenyEntry hides the files of Pattern, except those of Exceptions. All patterns are in Unicode NFC.

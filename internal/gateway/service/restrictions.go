@@ -21,7 +21,10 @@ func (s *Service) GetRestrictions(ctx context.Context, id string) (*api.StoredRe
 	result := &api.StoredRestrictions{Restrictions: api.Restrictions{
 		IsDeleted:   state.GetCurrent() == nil && state.GetLastOrder() > 0,
 		IsWithdrawn: restrictions.Availability.IsWithdrawn, Period: api.Period(restrictions.Availability.Period), Hides: describeHides(&restrictions.DenyList),
+		Restored: api.RestoreState(state.GetRestoredTakedowns().State),
 	}}
+	result.Orders = api.RestrictionOrders{Delete: state.GetLastOrder(), Availability: restrictions.AvailabilityOrder, Hides: restrictions.DenyList.ChangeOrder}
+	result.IsDeleteRestored = state.IsDeleteRestored(s.Catalog.Now())
 	for _, record := range state.ListServedVersions() {
 		result.Versions = append(result.Versions, record.GetPublicVersion().String())
 	}
@@ -49,7 +52,7 @@ func (s *Service) AddRestrictions(ctx context.Context, id string, added *api.Res
 	if err := cmp.Or(startErr, endErr, err); err != nil {
 		return result, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	if result.IsChanged, result.IsRepeated, err = s.Catalog.RestoreRestrictions(ctx, id, restrictions, added.IsDeleted); err != nil || catalog.GetAttempt(ctx) == nil {
+	if result.IsChanged, err = s.Catalog.RestoreRestrictions(ctx, id, restrictions, added.IsDeleted, video.RestoreState(added.Restored)); err != nil || catalog.GetAttempt(ctx) == nil {
 		return result, err
 	}
 	SetStoredBody(ctx, result)

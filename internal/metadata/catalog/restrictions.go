@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -49,33 +47,53 @@ func (s *VideoState) ListServedVersions() []*video.Record {
 	return append(slices.DeleteFunc(state.Retained, func(record *video.Record) bool { return state.IsTrashed(record) || state.IsErased(record) }), state.Current)
 }
 
-// RestoreRestrictions is ApplyRestrictions for those of an export. If isDeleted, it records a delete unless id has a video. It does
-// nothing if they were the last that it added to the current version, because a client may have ended some since.
-func (c *Catalog) RestoreRestrictions(ctx context.Context, id string, restrictions videostate.Restrictions, isDeleted bool) (isChanged, isRepeated bool, err error) {
+// GetRestoredTakedowns returns the zero value if no restore has restricted the ID.
+func (s *VideoState) GetRestoredTakedowns() video.RestoredTakedowns {
+	return cmp.Or(s.DenyList, &video.DenyList{}).Restored
+}
+
+// IsDeleteRestored reports whether the ID has no video because of a restore's delete, which no client has repeated.
+func (s *VideoState) IsDeleteRestored(now time.Time) bool {
+	restored := s.GetRestoredTakedowns()
+	if s.GetCurrent() != nil || s.GetLastOrder() == 0 || !s.GetRestrictions(now).Deletion.RepeatedAt.IsZero() {
+		return false
+	}
+	return restored.State.IsDeletePending || restored.TrashOrder == s.GetLastOrder()
+}
+
+// RestoreRestrictions is ApplyRestrictions for those of an export, and then stores next. If isDeleted, it records a delete unless id has a video.
+func (c *Catalog) RestoreRestrictions(ctx context.Context, id string, restrictions videostate.Restrictions, isDeleted bool, next video.RestoreState) (isChanged bool, err error) {
 	order := schema.EncodeTime(c.Now())
 	state, err := c.GetVideoState(ctx, id)
 	if err != nil {
-		return false, false, err
+		return false, err
 	}
-	var digest uint64
-	if current := state.GetCurrent(); current != nil {
-		if digest = xxh3.HashString(fmt.Sprint(current.GetPublicVersion(), isDeleted, schema.EncodeValue(restrictions))); state.DenyList != nil && state.DenyList.RestoredDigest == digest {
-			return false, true, nil
+	restored := state.GetRestoredTakedowns()
+	if state.IsDeleteRestored(c.Now()) {
+		restored.TrashOrder = state.GetLastOrder()
+	} else if isDeleted && state.GetCurrent() == nil && state.GetLastOrder() == 0 {
+		// The order is stored before the delete, which would look like a client's after a crash.
+		restrictions.Deletions.TrashOrder, restored.TrashOrder, restored.State.DeleteOrder = order, order, next.DeleteOrder
+		if err := c.storeRestoredTakedowns(ctx, id, restored); err != nil {
+			return false, err
 		}
-	} else if isDeleted && state.GetLastOrder() == 0 {
-		restrictions.Deletions.TrashOrder = order
 	}
-	if isChanged, err = c.ApplyRestrictions(ctx, id, restrictions, c.trashRetention); err != nil || digest == 0 {
-		return isChanged, false, err
+	if isChanged, err = c.ApplyRestrictions(ctx, id, restrictions, c.trashRetention); err != nil {
+		return isChanged, err
 	}
-	return isChanged, false, c.runConfirmed(ctx, id, func(ctx context.Context) error {
+	restored.State = next
+	return isChanged, c.storeRestoredTakedowns(ctx, id, restored)
+}
+
+func (c *Catalog) storeRestoredTakedowns(ctx context.Context, id string, restored video.RestoredTakedowns) error {
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
 		return c.getShard(id).update(ctx, func(ctx context.Context) (*change, error) {
 			state, err := c.getShard(id).readState(ctx, id)
 			if err != nil {
 				return nil, err
 			}
 			return c.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (isChanged bool, _ videostate.Operation) {
-				isChanged, list.RestoredDigest = list.RestoredDigest != digest, digest
+				isChanged, list.Restored = list.Restored != restored, restored
 				return isChanged, ""
 			})
 		})

@@ -1,0 +1,241 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/command"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const keptAvailabilityReason = "the cluster has it with a withdrawal or a period that the export lacks, which is kept"
+
+// videoRestore restores one record.
+type videoRestore struct {
+	*Restore
+	exported *record
+	// stored is the video of the cluster, or nil.
+	stored *api.Video
+	// applied is the state in the cluster, and expected that after this restore.
+	applied, expected api.RestoreState
+}
+
+// restoreVideo keeps the restrictions of both the export and the cluster, because their order is unknown. Only a later record ends a restored delete.
+func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, error) {
+	stored, lookupErr := r.Client.GetVideo(ctx, exported.ID)
+	if lookupErr != nil && !client.HasStatus(lookupErr, http.StatusNotFound) {
+		return outcomeFailed, lookupErr
+	}
+	restrictions, err := readRestrictions(ctx, r.Client, exported.ID)
+	if err != nil {
+		return outcomeFailed, err
+	}
+	v := &videoRestore{Restore: r, exported: exported, stored: stored, applied: restrictions.Restored}
+	isDeleted := !exported.DeletedAt.IsZero() || command.WasDeleted(lookupErr) && !restrictions.IsDeleteRestored
+	if order := exported.Orders.Availability; !isDeleted && restrictions.IsDeleteRestored && order > 0 && order < v.applied.DeleteOrder {
+		if isDeleted = true; !r.IncludesDeleted {
+			return outcomeFailed, errors.New("an earlier restore has applied a delete that is later than this record: pass --reimport to store it again")
+		}
+	}
+	isOmitted := isDeleted && (!r.IncludesDeleted || exported.Size == 0)
+	exported.restrictAvailability(video.Availability{IsWithdrawn: isDeleted && !isOmitted})
+	v.expected = exported.getRestoreState(v.applied)
+	switch {
+	case isOmitted:
+		return v.omitDeletedVideo(ctx, restrictions.IsDeleted)
+	case v.hasContent() && !isRestoring(stored):
+		return v.updateVideo(ctx)
+	case v.hasContent() && r.IsDryRun:
+		return outcomeNew, nil
+	case v.hasContent():
+		return outcomeUpdated, v.applySettings(ctx, nil)
+	case stored != nil && slices.Contains(exported.History.Deleted, stored.SHA256):
+		return v.replaceDeletedVideo(ctx)
+	}
+	return v.copyVideo(ctx, r.IncludesDeleted || restrictions.IsDeleteRestored)
+}
+
+func (v *videoRestore) hasContent() bool {
+	return v.stored != nil && v.stored.SHA256 == v.exported.SHA256
+}
+
+// hasAppliedDelete reports whether a restore has completed the delete of order, so that any video is a client's later write.
+func (v *videoRestore) hasAppliedDelete(order uint64) bool {
+	return v.applied.DeleteOrder == order && !v.applied.IsDeletePending
+}
+
+func (v *videoRestore) copyVideo(ctx context.Context, mayFollowDelete bool) (outcome, error) {
+	exported, replaced := v.exported, v.stored
+	if replaced != nil && !v.Replaces {
+		return outcomeFailed, v.refuseReplacement(ctx)
+	} else if v.IsDryRun {
+		return outcomeNew, nil
+	}
+	options := client.UploadOptions{Precondition: client.Precondition{IfAbsent: true, IfNotDeleted: !mayFollowDelete}, SegmentBytes: exported.SegmentBytes, SourceName: exported.SourceName}
+	if replaced != nil {
+		options.Precondition = client.Precondition{IfVersion: replaced.Version}
+	}
+	if exported.isRestricted() || len(exported.PublicPatterns) > 0 {
+		options.Period = api.RestoringPeriod
+	}
+	uploaded, err := v.uploadSource(ctx, exported, options)
+	if isRefused := client.HasStatus(err, http.StatusUnsupportedMediaType) || client.HasStatus(err, http.StatusUnprocessableEntity); isRefused && options.Period.From.IsZero() {
+		options.Period = api.RestoringPeriod // An earlier release may have accepted the source.
+		uploaded, err = v.uploadSource(ctx, exported, options)
+	}
+	if v.stored = uploaded; err != nil {
+		return outcomeFailed, err
+	} else if !options.Period.From.IsZero() {
+		err = v.applySettings(ctx, replaced)
+	} else {
+		_, err = v.addNewRestrictions(ctx)
+	}
+	if err == nil && replaced == nil && !exported.IsWithdrawn && v.stored.Availability != nil && v.stored.Availability.State == api.StateWithdrawn {
+		return outcomeOmitted, omission(keptAvailabilityReason)
+	}
+	return outcomeCopied, err
+}
+
+// refuseReplacement applies the takedowns of the record if the cluster has an earlier version of its video.
+func (v *videoRestore) refuseReplacement(ctx context.Context) (err error) {
+	if slices.Contains(v.exported.History.Replaced, v.stored.SHA256) {
+		_, err = v.addNewRestrictions(ctx)
+	}
+	return errors.Join(fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it", v.exported.ID), err)
+}
+
+// replaceDeletedVideo takes a stored video that the source has deleted before it reused the ID. A replacement would keep its links valid.
+func (v *videoRestore) replaceDeletedVideo(ctx context.Context) (outcome, error) {
+	order := cmp.Or(v.exported.Orders.Delete, v.exported.Orders.Availability)
+	if v.hasAppliedDelete(order) {
+		return v.copyVideo(ctx, false)
+	} else if v.IsDryRun {
+		return outcomeNew, nil
+	}
+	deletion := *v
+	deletion.exported, deletion.expected = &record{VideoSettings: api.VideoSettings{ID: v.exported.ID}}, api.RestoreState{DeleteOrder: order}
+	if err := deletion.deleteVideo(ctx); err != nil {
+		return outcomeFailed, err
+	}
+	v.stored, v.applied = nil, deletion.applied
+	v.expected = v.exported.getRestoreState(v.applied)
+	return v.copyVideo(ctx, true)
+}
+
+// omitDeletedVideo deletes any version of the export, unless a client has stored it after that delete. Other content gets only the hides.
+func (v *videoRestore) omitDeletedVideo(ctx context.Context, isDeleteStored bool) (outcome, error) {
+	exported := v.exported
+	isExported := v.hasContent() || v.stored != nil && exported.History.containsDigest(v.stored.SHA256)
+	isNewDelete := v.stored != nil && !v.hasAppliedDelete(v.expected.DeleteOrder)
+	mayBeExported := !isExported && exported.Orders.Delete == 0 // A record of v0.8.0 has no history.
+	var err error
+	switch {
+	case isNewDelete && (isExported || mayBeExported && v.Replaces):
+		return outcomeDeleted, v.deleteVideo(ctx)
+	case isNewDelete && mayBeExported:
+		return outcomeFailed, fmt.Errorf("the export records the delete of video %q, which exists with other content and was kept: pass --replace to delete it", exported.ID)
+	case v.stored == nil && !isDeleteStored:
+		_, err = v.addRestrictions(ctx, api.RestoreState{})
+	case v.stored != nil && !isExported:
+		exported.IsWithdrawn, exported.Period = false, api.Period{}
+		fallthrough
+	default:
+		_, err = v.addNewRestrictions(ctx)
+	}
+	switch {
+	case err != nil:
+		return outcomeFailed, err
+	case isExported:
+		return outcomeUnchanged, nil
+	case exported.Size == 0:
+		return "", nil
+	case v.stored != nil:
+		return outcomeOmitted, omission("it was deleted, and the cluster has another video with its ID, which is kept")
+	}
+	return outcomeOmitted, omission("it was deleted; pass --reimport to store it again")
+}
+
+// deleteVideo marks the delete as pending first, so that a later run completes it, and does not take it for a client's.
+func (v *videoRestore) deleteVideo(ctx context.Context) error {
+	v.expected.IsDeletePending = true
+	if _, err := v.addNewRestrictions(ctx); err != nil || v.IsDryRun {
+		return err
+	}
+	err := v.Client.DeleteVideoIf(ctx, v.exported.ID, client.Precondition{IfVersion: v.stored.Version})
+	if client.HasStatus(err, http.StatusForbidden) {
+		_, err = v.Client.AddRestrictions(ctx, v.exported.ID, api.Restrictions{IsWithdrawn: true, Restored: v.applied})
+		return cmp.Or(err, errors.New("the export records its delete, but the token lacks the scope delete, so it is only withdrawn"))
+	} else if err != nil {
+		return err
+	}
+	v.stored, v.expected.IsDeletePending = nil, false
+	_, err = v.addNewRestrictions(ctx)
+	return err
+}
+
+// updateVideo takes a video that has the content already.
+func (v *videoRestore) updateVideo(ctx context.Context) (outcome, error) {
+	isChanged, err := v.addNewRestrictions(ctx)
+	if err != nil || isChanged {
+		return outcomeUpdated, err
+	} else if getStoredAvailability(v.stored).Restricts(v.exported.getAvailability()) {
+		return outcomeOmitted, omission(keptAvailabilityReason)
+	}
+	return outcomeUnchanged, nil
+}
+
+// addNewRestrictions skips those that a restore has applied, because a client may have ended them since.
+func (v *videoRestore) addNewRestrictions(ctx context.Context) (isChanged bool, _ error) {
+	if v.applied == v.expected {
+		return false, nil
+	}
+	return v.addRestrictions(ctx, v.applied)
+}
+
+// addRestrictions omits the availability and the hides if skipped has their digests.
+func (v *videoRestore) addRestrictions(ctx context.Context, skipped api.RestoreState) (isChanged bool, err error) {
+	if v.IsDryRun || !v.exported.isRestricted() && v.applied == v.expected {
+		return false, nil
+	}
+	files := &api.PublicFiles{}
+	if v.exported.lacksExceptions() && v.hasContent() {
+		if files, err = v.Client.GetPublicFiles(ctx, v.exported.ID); err != nil {
+			return false, err
+		}
+	}
+	restrictions := v.exported.getRestrictions(files.Unreferenced)
+	if restrictions.Restored = v.expected; skipped.AvailabilityDigest != 0 && skipped.AvailabilityDigest == v.expected.AvailabilityDigest {
+		restrictions.IsWithdrawn, restrictions.Period = false, api.Period{}
+	}
+	if skipped.HidesDigest == v.expected.HidesDigest {
+		restrictions.Hides = nil
+	}
+	result, err := v.Client.AddRestrictions(ctx, v.exported.ID, restrictions)
+	if err == nil {
+		v.applied = v.expected
+	}
+	return result.IsChanged, err
+}
+
+// applySettings ends api.RestoringPeriod with its last request. It keeps the period of replaced, which may be nil.
+func (v *videoRestore) applySettings(ctx context.Context, replaced *api.Video) error {
+	exported := v.exported
+	exported.restrictAvailability(getStoredAvailability(replaced))
+	if _, err := v.addRestrictions(ctx, api.RestoreState{}); err != nil {
+		return err
+	}
+	if len(exported.PublicPatterns) > 0 {
+		update := api.PublicFilesUpdate{Patterns: exported.PublicPatterns, Additive: true, KeepHidden: true}
+		if err := v.Client.UpdatePublicFiles(ctx, exported.ID, update, client.Precondition{IfVersion: v.stored.Version}); err != nil {
+			return err
+		}
+	}
+	_, err := v.Client.SetPeriod(ctx, exported.ID, exported.Period)
+	return err
+}
