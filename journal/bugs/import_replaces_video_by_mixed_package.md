@@ -12,4 +12,4 @@
 
 **Cost** A corrected segment or one new part needs `--complete`. A recent replacement waits up to 10 s.
 
-**What failed** Comparing a segment's time with its playlist's was rejected: a copy in the order of names writes `index.m3u8` before `index0.ts`. A writer that has replaced only the playlist and then pauses for over 10 s cannot be told from an edit of that playlist.
+**What failed** Comparing a segment's time with its playlist's was rejected: a copy in the order of names writes `index.m3u8` before `index0.ts`. For overwritten playlists, see [the variants](import_replaces_video_by_mixed_package_variants.md).

@@ -10,6 +10,6 @@
 
 **Test** `TestImportKeepsTakedownsAndWholeVideos`: three takedowns against ten ways to get another ID, with and without the work directory, and `/transfer`.
 
-**Cost** A title that contains a video with a period is omitted until that is lifted, or a plan says `reimport`. One that only shares a segment with it needs a review.
+**Cost** A title that contains a video with a period is omitted until that is lifted, or a plan says `reimport`. For shared segments, see [import_refuses_titles_beside_a_period](import_refuses_titles_beside_a_period.md).
 
 **What failed** Copying the period to the new title was rejected: a later change of the part's period would not reach it.

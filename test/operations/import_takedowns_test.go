@@ -21,6 +21,7 @@ func TestImportKeepsTakedownsAndWholeVideos(t *testing.T) {
 		"sharded": testShardsKeepDeletesOfEditedIDs, "transfer": testWithdrawalDuringTransfer, "undeleted": testImportSkipsUndeletedVideo,
 		"mixed": testImportKeepsVideoDuringOverwrite, "grown": testPackageReplacesItsRendition, "copied": testImportWithOtherPrefixCopiesAvailableVideo,
 		"entry": testImportCorrectsEntry, "interpreted": testUploadCorrectsInterpretation,
+		"playlist": testImportKeepsVideoAfterPlaylistOverwrite, "licensed": testImportBesideVideosWithPeriod,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(f.startBucket(t, name+"-", nil)) })
 	}
@@ -195,6 +196,53 @@ func testImportKeepsVideoDuringOverwrite(bucket *importFixture) {
 	bucket.putEpisode("film", "b")
 	bucket.putObject("library/film/master.m3u8", []byte(formatMultivariantOf("a", "b")))
 	bucket.runImport(0, "1 replaced", "--replace")
+}
+
+func testImportKeepsVideoAfterPlaylistOverwrite(bucket *importFixture) {
+	putRendition := func(directory, segmentName string) {
+		bucket.clock.Advance(time.Minute)
+		bucket.putObject("library/film/"+directory+"/index.m3u8", []byte(formatMediaPlaylist("", segmentName)))
+		bucket.putObject("library/film/"+directory+"/"+segmentName, []byte(segmentName))
+	}
+	putRendition("a", "first.ts")
+	putRendition("b", "first.ts")
+	bucket.putObject("library/film/master.m3u8", []byte(formatMultivariantOf("a/index", "b/index")))
+	bucket.runImport(0, "1 uploaded")
+	putRendition("a", "second.ts")
+	bucket.runImport(1, `"film/a/index.m3u8" was overwritten after its import, but "film/b/first.ts" was not`, "--replace")
+	putRendition("b", "second.ts")
+	bucket.runImport(0, "1 replaced", "--replace")
+
+	bucket.clock.Advance(time.Minute)
+	bucket.putObject("library/film/master.m3u8", []byte(formatMultivariantOf("b/index", "a/index")))
+	bucket.runImport(0, "1 replaced", "--replace")
+	bucket.clock.Advance(time.Minute)
+	bucket.putObject("library/film/a/index.m3u8", []byte(formatMediaPlaylist("", "second.ts")+"# third\n"))
+	bucket.runImport(1, `"film/a/index.m3u8" was overwritten after its import`, "--replace")
+}
+
+func testImportBesideVideosWithPeriod(bucket *importFixture) {
+	putPlaylist := func(name, segmentName string) {
+		bucket.putObject("library/show/"+name+".m3u8", []byte(formatMediaPlaylist("", "intro.ts\n#EXTINF:4,\n"+segmentName)))
+	}
+	putEpisode := func(name string) {
+		bucket.putObject("library/show/"+name+".ts", []byte("segment of "+name))
+		putPlaylist(name, name+".ts")
+	}
+	bucket.putObject("library/show/intro.ts", []byte("intro"))
+	putEpisode("one")
+	putEpisode("two")
+	bucket.runImport(0, "2 uploaded")
+	bucket.requireSuccess(bucket.t, "upload", "licensed-news", filepath.Join(writeFiles(bucket.t, map[string][]byte{"news.mp4": generateClip(0)}), "news.mp4"))
+	bucket.requireSuccess(bucket.t, "availability", "licensed-show-one", "licensed-show-two", "licensed-news", "--until=2200-01-01T00:00:00Z")
+	putEpisode("three")
+	bucket.putObject("library/news/monday.mp4", generateClip(1))
+	bucket.putObject("library/news/tuesday.mp4", generateClip(2))
+	bucket.runImport(0, "3 uploaded")
+
+	bucket.removeObjects("show/one.m3u8")
+	putPlaylist("renamed", "one.ts")
+	bucket.runImport(1, `may be a file of video "licensed-show-one", which was limited to a period`)
 }
 
 func testPackageReplacesItsRendition(bucket *importFixture) {

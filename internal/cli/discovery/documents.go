@@ -152,6 +152,11 @@ func (d *document) parseMPD(text string, t *tree) error {
 	return err
 }
 
+// isMediaSegment reports whether reference is a segment of video or audio.
+func isMediaSegment(reference hls.Reference) bool {
+	return reference.Kind == hls.KindSegment && !hasExtension(reference.Path, ".vtt", ".webvtt", ".jpg", ".jpeg", ".png")
+}
+
 func (d *document) addTrack(references []hls.Reference, isMain bool, t *tree) {
 	var paths, wholePaths []string
 	var ranges [][2]int64
@@ -160,7 +165,7 @@ func (d *document) addTrack(references []hls.Reference, isMain bool, t *tree) {
 		switch {
 		case reference.Kind == hls.KindInit && reference.Length == 0:
 			d.segmentPaths = append(d.segmentPaths, reference.Path)
-		case reference.Kind != hls.KindSegment || hasExtension(reference.Path, ".vtt", ".webvtt", ".jpg", ".jpeg", ".png"):
+		case !isMediaSegment(reference):
 		case reference.Length == 0:
 			paths, wholePaths = append(paths, reference.Path), append(wholePaths, reference.Path)
 		default:

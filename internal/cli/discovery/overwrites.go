@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 )
 
 // ErrMayBeMixed is wrapped by the result of Title.CheckOverwrite.
@@ -17,7 +20,14 @@ func (w *walker) setOverwriteCheck(title *Title) {
 		return
 	}
 	title.CheckOverwrite = func(ctx context.Context, importedAt time.Time, wasImported func(string) bool) error {
-		if err := checkOneEncoding(title.Members, importedAt, wasImported); err != nil || !slices.ContainsFunc(title.Members, func(member Member) bool { return isRecent(member.File) }) {
+		listsSegments := func(member Member) (bool, error) {
+			if hasExtension(member.Name, ".mpd") {
+				return true, nil
+			}
+			data, err := w.source.ReadStart(ctx, member.File, hlspackage.MaxPlaylistBytes)
+			return err == nil && listsMediaSegments(member.Path, string(data)), err
+		}
+		if err := checkOneEncoding(title.Members, importedAt, wasImported, listsSegments); err != nil || !slices.ContainsFunc(title.Members, func(member Member) bool { return isRecent(member.File) }) {
 			return err
 		}
 		directory := getDirectory(title.Name)
@@ -41,29 +51,48 @@ func FormatImportKey(name string) string {
 	return ""
 }
 
-// checkOneEncoding fails if some of the served media files were overwritten after importedAt, and others were not.
-// An added rendition overwrites none. No age tells a corrected segment from an encoder that has stopped.
-func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(key string) bool) error {
+// listsMediaSegments reports whether text may be a media playlist of video or audio.
+func listsMediaSegments(filePath, text string) bool {
+	playlist, err := hls.ParsePlaylist(filePath, text, maxTreeFileCount)
+	return err != nil || !playlist.IsIFramesOnly && slices.ContainsFunc(playlist.References, isMediaSegment)
+}
+
+// checkOneEncoding fails if a served media file or a list of segments was overwritten after importedAt, and another media file was not.
+// An added rendition overwrites none, apart from an MPD. No age tells a correction from a writer that has stopped.
+func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(key string) bool, listsSegments func(Member) (bool, error)) error {
 	hasReferences := slices.ContainsFunc(members, func(member Member) bool { return member.IsReferenced })
-	var earlier, later []string
-	hasLaterPlaylist := false
+	var earlier, later, laterPlaylists []Member
 	for _, member := range members {
 		switch isLater := member.IsLaterThan(importedAt); {
-		case hasReferences && !member.IsReferenced || FormatImportKey(member.Name) == "":
-		case IsPlaylist(member.Name):
-			hasLaterPlaylist = hasLaterPlaylist || isLater
+		case hasReferences && !member.IsReferenced:
+		case isLater && IsPlaylist(member.Name):
+			laterPlaylists = append(laterPlaylists, member)
 		case isLater:
-			later = append(later, member.Name)
-		default:
-			earlier = append(earlier, member.Name)
+			later = append(later, member)
+		case !IsPlaylist(member.Name) && FormatImportKey(member.Name) != "":
+			earlier = append(earlier, member)
 		}
 	}
-	// An unchanged playlist references no new file.
-	index := slices.IndexFunc(later, func(name string) bool {
-		return hasReferences && !hasLaterPlaylist || wasImported(FormatImportKey(name))
-	})
-	if index < 0 || len(earlier) == 0 {
+	if len(earlier) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: %q was overwritten after its import, but %q was not", ErrMayBeMixed, later[index], earlier[0])
+	newMixtureError := func(overwritten Member) error {
+		return fmt.Errorf("%w: %q was overwritten after its import, but %q was not", ErrMayBeMixed, overwritten.Name, earlier[0].Name)
+	}
+	for _, member := range later {
+		// An unchanged playlist references no new file.
+		if key := FormatImportKey(member.Name); key != "" && (hasReferences && len(laterPlaylists) == 0 || wasImported(key)) {
+			return newMixtureError(member)
+		}
+	}
+	for _, playlist := range laterPlaylists {
+		if !wasImported(playlist.Name) || hasExtension(playlist.Name, ".mpd") && len(later) > 0 {
+			continue
+		} else if isMixed, err := listsSegments(playlist); err != nil {
+			return err
+		} else if isMixed {
+			return newMixtureError(playlist)
+		}
+	}
+	return nil
 }

@@ -15,9 +15,10 @@ func TestPartlyOverwrittenPackageIsRecognized(t *testing.T) {
 	wasImported := func(key string) bool {
 		return slices.ContainsFunc(imported, func(name string) bool { return FormatImportKey(name) == key })
 	}
+	listsSegments := func(Member) (bool, error) { return true, nil }
 	for written, isMixed := range map[string]bool{
 		"a-1.m4s": true, "a-1.m4s a-2.m4s": true, "film.mpd a-1.m4s a-2.m4s": true,
-		"a-1.m4s a-2.m4s b-1.m4s b-2.m4s": false, "film.mpd c-1.m4s c-2.m4s": false, "poster.jpg": false, "film.mpd": false,
+		"a-1.m4s a-2.m4s b-1.m4s b-2.m4s": false, "film.mpd c-1.m4s c-2.m4s": false, "poster.jpg": false, "film.mpd": true, "film.mpd en.vtt": false,
 	} {
 		var members []Member
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(append(strings.Fields(written), imported...)))) {
@@ -27,6 +28,6 @@ func TestPartlyOverwrittenPackageIsRecognized(t *testing.T) {
 			}
 			members = append(members, Member{File: file, IsReferenced: name != "poster.jpg"})
 		}
-		require.Equal(t, isMixed, errors.Is(checkOneEncoding(members, time.Unix(1, 0), wasImported), ErrMayBeMixed), written)
+		require.Equal(t, isMixed, errors.Is(checkOneEncoding(members, time.Unix(1, 0), wasImported, listsSegments), ErrMayBeMixed), written)
 	}
 }

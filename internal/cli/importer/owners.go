@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/cli/importer/checkpoint"
 	"github.com/sovira/vodstore/internal/cli/importer/importplan"
 	"github.com/sovira/vodstore/internal/cli/importer/lookupcache"
+	"github.com/sovira/vodstore/internal/format/manifest"
 )
 
 const (
@@ -23,7 +25,9 @@ const (
 	maxUnsegmentedFileCount = 16
 	// originLifetime keeps the repeated listing of a large directory at about 1% of an import's time.
 	originLifetime = time.Millisecond
-	reviewAdvice   = "to store it, set its action to import in the output of 'vodstore import plan'"
+	// maxSharedFraction is the part of a title's bytes, such as an intro, that may be files of available videos with a period.
+	maxSharedFraction = 2.0 / 3
+	reviewAdvice      = "to store it, set its action to import in the output of 'vodstore import plan'"
 )
 
 // refusal is the reason why a title is not imported.
@@ -63,12 +67,14 @@ type ownerFinder struct {
 	states      lookupcache.Cache[videoState]
 	receipts    lookupcache.Cache[[]checkpoint.Receipt]
 	indexedIDs  lookupcache.Cache[[]string]
+	formats     lookupcache.Cache[string]
 }
 
 func newOwnerFinder(i *importer, source string, deriver idDeriver) *ownerFinder {
 	return &ownerFinder{
 		importer: i, idDeriver: deriver, source: source,
 		states: lookupcache.New[videoState](), receipts: lookupcache.New[[]checkpoint.Receipt](), indexedIDs: lookupcache.New[[]string](),
+		formats: lookupcache.New[string](),
 	}
 }
 
@@ -184,6 +190,8 @@ type ownerSearch struct {
 	entry         *importplan.Entry
 	playlistCount int
 	fingerprint   string
+	// sharedPeriodReview is set by checkMember for a file that the title shares with an available video that has a period.
+	sharedPeriodReview *refusal
 }
 
 // checkTitle refuses a title, or sets entry.Supersedes, if a file that previous lacks is in another video. A package becomes several
@@ -196,7 +204,10 @@ func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, t
 		isRelevant := discovery.MayBeTitle(member.File) || previous == nil && isTracked(member.Name)
 		return !isRelevant || previous != nil && previous.Contains(entry.Source+member.Name)
 	})
+	var sharedMembers []discovery.Member
+	var periodReview *refusal
 	for _, group := range groupMembers(members, maxUnsegmentedFileCount) {
+		search.sharedPeriodReview = nil
 		samples, err := f.selectSamples(group.members)
 		if err != nil {
 			return nil, err
@@ -209,8 +220,32 @@ func (f *ownerFinder) checkTitle(ctx context.Context, entry *importplan.Entry, t
 				result = found
 			}
 		}
+		if search.sharedPeriodReview != nil {
+			sharedMembers, periodReview = append(sharedMembers, group.members...), search.sharedPeriodReview
+		}
+	}
+	if result == nil && sumTrackedBytes(sharedMembers) > maxSharedFraction*sumTrackedBytes(listServedMembers(title)) {
+		return periodReview, nil
 	}
 	return result, nil
+}
+
+// listServedMembers returns all members of a title whose playlists have not been read.
+func listServedMembers(title *discovery.Title) []discovery.Member {
+	if referenced := slices.DeleteFunc(slices.Clone(title.Members), func(member discovery.Member) bool { return !member.IsReferenced }); len(referenced) > 0 {
+		return referenced
+	}
+	return title.Members
+}
+
+// sumTrackedBytes omits playlists.
+func sumTrackedBytes(members []discovery.Member) (byteCount float64) {
+	for _, member := range members {
+		if isTracked(member.Name) && !discovery.IsPlaylist(member.Name) {
+			byteCount += float64(member.Size)
+		}
+	}
+	return byteCount
 }
 
 // selectSamples returns the middle file of a series, and those that may have been imported as videos of their own.
@@ -240,6 +275,7 @@ func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) 
 	isPlaylist := discovery.IsPlaylist(member.Name)
 	isEntry := s.playlistCount == 0 || isPlaylist && slices.Contains(s.entry.EntryNames, discovery.TrimExtension(member.Name))
 	isServed := s.playlistCount == 0 || isPlaylist || member.IsReferenced
+	var periodReview *refusal
 	for _, owner := range owners {
 		if !isServed && !owner.isEntry && !owner.isGuess {
 			continue
@@ -249,14 +285,18 @@ func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) 
 			return nil, err
 		}
 		isWhole, takedown := isEntry || owner.isEntry, owner.describeTakedown(state)
+		isAvailable := takedown == periodRestriction && state.video.Availability.State == api.StateAvailable
 		switch {
 		case state.video != nil && owner.id == s.entry.ID:
+		case isAvailable && owner.isGuess && !owner.isEntry && !s.mayContain(ctx, owner.id, isPlaylist):
+		case isAvailable && !isWhole && !isPlaylist:
+			periodReview = newTakedownReview(member, owner.id, takedown)
 		case takedown != "" && owner.isCertain && isWhole:
 			return newOmission(member, owner.id, takedown), nil
 		case takedown != "" && owner.isCertain && isPlaylist:
 			result = newOmission(member, owner.id, takedown)
 		case takedown != "" && result == nil:
-			result = newReview("%q may be a file of video %q, which was %s; %s", member.Name, owner.id, takedown, reviewAdvice)
+			result = newTakedownReview(member, owner.id, takedown)
 		case takedown != "" || state.video == nil || owner.isForeign || owner.isGuess && (!owner.isEntry || !isPlaylist):
 		case !isWhole:
 			return nil, nil // Titles may share an intro or a soundtrack, and the takedown of one leaves it to the others.
@@ -266,7 +306,28 @@ func (s *ownerSearch) checkMember(ctx context.Context, member discovery.Member) 
 			result = newReview("%q is already stored in video %q, and a takedown of one would leave the other; %s, and then delete the video that is not needed", member.Name, owner.id, reviewAdvice)
 		}
 	}
+	s.sharedPeriodReview = cmp.Or(s.sharedPeriodReview, periodReview)
 	return result, nil
+}
+
+// mayContain reports false if the format of video id shows that it was not made from a directory's playlists, or else from its media files.
+func (s *ownerSearch) mayContain(ctx context.Context, id string, isPlaylist bool) bool {
+	expected := manifest.FormatTitle
+	if isPlaylist {
+		expected = manifest.FormatPackage
+	}
+	format, err := s.formats.GetOrLoad(id, func() (string, error) {
+		settings, err := s.client.GetSettings(ctx, id)
+		if err != nil {
+			return "", err
+		}
+		return settings.Format, nil
+	})
+	return err != nil || format == expected.String()
+}
+
+func newTakedownReview(member discovery.Member, id, takedown string) *refusal {
+	return newReview("%q may be a file of video %q, which was %s; %s", member.Name, id, takedown, reviewAdvice)
 }
 
 func newOmission(member discovery.Member, id, takedown string) *refusal {

@@ -13,6 +13,8 @@ import (
 	"github.com/sovira/vodstore/internal/cli/upload"
 )
 
+const periodRestriction = "limited to a period"
+
 // describeRestriction returns "" if record is available now and stays so.
 func describeRestriction(record *api.Video) string {
 	switch availability := record.Availability; {
@@ -21,7 +23,7 @@ func describeRestriction(record *api.Video) string {
 	case availability.State == api.StateWithdrawn:
 		return "withdrawn"
 	}
-	return "limited to a period"
+	return periodRestriction
 }
 
 // checkOwners returns why the title is omitted, if it has files of a video that was taken down: after the plan was derived
