@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -44,6 +46,13 @@ func TestUnreadableVideoIsNotSkipped(t *testing.T) {
 		f.cluster.Kill(name)
 	}
 	require.Equal(t, http.StatusServiceUnavailable, f.callAPI(t, http.MethodGet, "/v1/videos/film/settings?if_readable=true", "").status, "an outage is no loss")
+
+	for _, name := range f.cluster.ListNames(cluster.RoleStorage)[:5] {
+		require.NoError(t, f.client.DrainNodeWithRisk(t.Context(), name, api.DrainRiskUploads))
+	}
+	require.Eventually(t, func() bool {
+		return f.callAPI(t, http.MethodGet, "/v1/videos/film/settings?if_readable=true", "").status == http.StatusConflict
+	}, 30*time.Second, 100*time.Millisecond, "fragments on drained nodes that are down are lost")
 }
 
 func (f *fixture) testRepeatedUploadHasSameWarnings(t *testing.T) {

@@ -27,7 +27,7 @@ func TestKeysAndVideosAgree(t *testing.T) {
 		"RepeatedCalls": h.testRepeatedCalls, "CommitOptions": h.testCommitOptions, "MediaPlaylistBesideMPD": h.testMediaPlaylistBesideMPD,
 		"CommitOverTrash": h.testCommitOverTrash, "WithdrawnCommit": h.testWithdrawnCommit, "DownloadAcrossMoves": h.testDownloadAcrossMoves,
 		"LastPartOfTitle": h.testLastPartOfTitle, "MisplacedCommitKey": h.testMisplacedCommitKey, "ContentEncoding": h.testContentEncoding,
-		"DelayedCommit":     h.testDelayedCommit,
+		"DelayedCommit": h.testDelayedCommit, "Republication": h.testRepublication,
 		"ContinuationToken": h.testContinuationToken, "OverwrittenCompletion": h.testOverwrittenCompletion,
 		"PutAndDeleteBucket": h.testPutAndDeleteBucket, "StagedDeletions": h.testStagedDeletions, "QuotaOfLiveObjects": h.testQuotaOfLiveObjects,
 	} {

@@ -37,6 +37,7 @@ func TestEncoders(t *testing.T) {
 	t.Run("PersistentConnection", h.testPersistentConnection)
 	t.Run("Outage", h.testOutage)
 	t.Run("KilledGateway", h.testKilledGateway)
+	t.Run("DiscardBeforeRestart", h.testDiscardBeforeRestart)
 }
 
 // sendPut does not wait for the response.
@@ -214,5 +215,28 @@ func (h *harness) testKilledGateway(t *testing.T) {
 	h.RestartAndWait(t, "gateway-0")
 	h.requireCommitResult(t, prefix, http.StatusConflict, prefix+"empty")
 	h.encodeObjects(t, objects)
+	h.requirePublished(t, prefix, objects)
+}
+
+func (h *harness) testDiscardBeforeRestart(t *testing.T) {
+	const prefix = "vod/discarded/"
+	require.NoError(t, putObject(t, h.endpoints[1], prefix+"stored.ts", []byte("segment")))
+	connection, err := net.Dial("tcp", h.getS3Address())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "PUT /media/%slost.ts HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n%s\r\n5\r\nhello\r\n", prefix, h.Token, ffmpegHeaders)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		intents, _ := filepath.Glob(filepath.Join(h.GetProcess("gateway-0").DataDirectory, "s3-writes-*", "*"))
+		return len(intents) == 1
+	}, waitTimeout, pollInterval)
+	h.Kill("gateway-0")
+	status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/buckets/media/staged?prefix="+prefix, h.Token, nil)
+	require.Equal(t, http.StatusNoContent, status, body)
+	objects := buildPackage(prefix, 1)
+	for key, content := range objects {
+		require.NoError(t, putObject(t, h.endpoints[1], key, content))
+	}
+	h.RestartAndWait(t, "gateway-0")
 	h.requirePublished(t, prefix, objects)
 }

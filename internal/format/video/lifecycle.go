@@ -125,4 +125,6 @@ type ObjectDelete struct {
 	Key string `cbor:"1,keyasint"`
 	// PreviousOrder is that of the ID's previous delete, or 0.
 	PreviousOrder uint64 `cbor:"2,keyasint,omitempty"`
+	// LogPosition is that of the last write of the key's directory before the delete.
+	LogPosition int64 `cbor:"3,keyasint,omitempty"`
 }

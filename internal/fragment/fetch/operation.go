@@ -222,16 +222,16 @@ func (o *operation) adoptNewerPlacement() bool {
 	return true
 }
 
-// ErrFragmentsLost is an ErrUnavailable that the return of no node would end.
+// ErrFragmentsLost is an ErrUnavailable that the return of no active node would end.
 var ErrFragmentsLost = fmt.Errorf("%w", ErrUnavailable)
 
-// countLostFragments counts the fragments of which every requested copy is missing, corrupt or on a removed node.
+// countLostFragments counts the fragments of which every requested copy is missing, corrupt or on a node that has left.
 func (o *operation) countLostFragments() int {
 	var lost, other selection.FragmentSet
 	for _, attempt := range o.attempts {
 		switch {
 		case attempt.copy.Fragment >= video.TotalFragments:
-		case attempt.peer == nil || attempt.state == failed && !attempt.isTransient():
+		case o.reader.hasLeft(attempt.copy.Node) || attempt.state == failed && !attempt.isTransient():
 			lost |= 1 << attempt.copy.Fragment
 		default:
 			other |= 1 << attempt.copy.Fragment

@@ -75,9 +75,10 @@ type Reader struct {
 	operations sync.Pool
 	slowReads  [slowReadSlotCount]atomic.Pointer[slowRead]
 
-	nodesMutex sync.Mutex                        // serializes replacements of peers
-	peers      atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID
-	plan       atomic.Pointer[model.Plan]
+	nodesMutex   sync.Mutex                        // serializes replacements of peers
+	peers        atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID
+	leavingNodes sync.Map                          // the set of the video.NodeID of draining and drained nodes
+	plan         atomic.Pointer[model.Plan]
 
 	hedgerMutex sync.Mutex
 	hedger      *selection.Hedger
@@ -118,6 +119,11 @@ func (r *Reader) updatePeers(nodes []cluster.Node, keepOthers bool) {
 		if node.Role != cluster.RoleStorage {
 			continue
 		}
+		if node.Mode == cluster.ModeDraining || node.Mode == cluster.ModeDrained {
+			r.leavingNodes.Store(node.ID, nil)
+		} else {
+			r.leavingNodes.Delete(node.ID)
+		}
 		peers = append(peers, make([]*transport.Peer, max(0, int(node.ID)+1-len(peers)))...)
 		if peers[node.ID] == nil {
 			peers[node.ID] = r.getPeer(node.ID)
@@ -145,6 +151,12 @@ func (r *Reader) getPeer(id video.NodeID) *transport.Peer {
 		return peers[id]
 	}
 	return nil
+}
+
+// hasLeft reports whether a node is not registered, or is down during or after its drain.
+func (r *Reader) hasLeft(id video.NodeID) bool {
+	_, isLeaving := r.leavingNodes.Load(id)
+	return r.getPeer(id) == nil || isLeaving && r.GetServerState(id).Disconnected
 }
 
 // ServerState is the live state of one storage node, as this Reader sees it.

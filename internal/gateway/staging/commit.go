@@ -213,7 +213,7 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 	if !d.isSingleFile() {
 		if prepared.EntryKeys, err = findEntryKeys(d.root, &prepared, stored, source); err != nil {
 			return nil, err
-		} else if err := plan.checkEntryKeys(d, prepared.EntryKeys); err != nil {
+		} else if err := plan.checkRepublication(d, stored, prepared.EntryKeys); err != nil {
 			return nil, err
 		} else if err := plan.checkRenditions(d, stored, prepared.EntryKeys); err != nil {
 			return nil, err

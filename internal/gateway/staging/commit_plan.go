@@ -23,8 +23,8 @@ type commitPlan struct {
 	lastChangedAt time.Time
 	// unchanged is the current version if it has the objects and the entry of next. foreignVideo is that version if it has no keys here.
 	unchanged, foreignVideo *video.Placement
-	// trashed is the snapshot from the trash whose remaining objects next includes, or nil.
-	trashed *snapshot
+	// trashedVideo is nil unless next may include remaining objects of a video in the trash.
+	trashedVideo *trashedVideo
 	// checkWithdrawal returns an error if a later view forbids the commit of the logged snapshot.
 	checkWithdrawal func(v *view, prepared *snapshot) error
 }
@@ -68,7 +68,7 @@ func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline
 	case v.isTrashed() && !hasChanges:
 		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no new object under %q, whose video is in the trash: undelete it, or write its entry again", d.bucket, d.root)
 	case v.isTrashed():
-		plan.trashed = v.committed
+		plan.trashedVideo = &trashedVideo{v.committed, position(v.Trashed.Deletion.Actor.ObjectDelete.LogPosition)}
 	case v.isCurrent && !hasChanges && plan.next.Entry == v.committed.Entry:
 		plan.unchanged = v.Current
 	}
@@ -97,15 +97,6 @@ func (v *view) selectEntry(d directory, requested string) string {
 		return ""
 	}
 	return previous.Entry
-}
-
-// checkEntryKeys refuses to publish a deleted video through one of its remaining playlists.
-func (p *commitPlan) checkEntryKeys(d directory, entryKeys []string) error {
-	isNew := func(key string) bool { return p.next.findObject(key) != p.trashed.findObject(key) }
-	if p.trashed == nil || len(entryKeys) == 0 || slices.ContainsFunc(entryKeys, isNew) {
-		return nil
-	}
-	return api.NewProblem(http.StatusConflict, "video %q is in the trash, and %q is one of its remaining objects: undelete the video, or write its entry again", d.videoID, entryKeys[0])
 }
 
 func newWithdrawalProblem(d directory) error {

@@ -139,7 +139,7 @@ func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned 
 
 func (d *deletion) addVideoDelete(v *view, key string) {
 	d.deletesVideo, d.precondition = true, v.getPrecondition()
-	d.objectDelete = video.ObjectDelete{Key: key, PreviousOrder: v.DeletionOrder}
+	d.objectDelete = video.ObjectDelete{Key: key, PreviousOrder: v.DeletionOrder, LogPosition: int64(v.Position)}
 }
 
 // findInterruptedDeletion returns nil unless deletions since the video's last write have left it without content.

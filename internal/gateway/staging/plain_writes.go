@@ -182,13 +182,12 @@ func (s *Store) logBucketLosses(ctx context.Context, name string, intents map[st
 	}
 	var firstErr error
 	for d, intentPaths := range pathsByDirectory {
-		var operations []operation
+		var losses []*Object
 		for _, intentPath := range intentPaths {
 			intent := intents[intentPath]
-			lost := &Object{Key: intent.Key, IsDeleted: intent.IsDeletion, ModifiedAt: s.getTime(), ArrivedAt: s.convertToClusterTime(time.Unix(0, intent.ArrivedAtNanos))}
-			operations = append(operations, operation{Kind: recordLostWrite, Object: lost})
+			losses = append(losses, &Object{Key: intent.Key, IsDeleted: intent.IsDeletion, ModifiedAt: s.getTime(), ArrivedAt: s.convertToClusterTime(time.Unix(0, intent.ArrivedAtNanos))})
 		}
-		if err := s.appendRemoval(ctx, d, operations...); err != nil {
+		if err := s.logDirectoryLosses(ctx, d, losses); err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
@@ -197,6 +196,21 @@ func (s *Store) logBucketLosses(ctx context.Context, name string, intents map[st
 		}
 	}
 	return firstErr
+}
+
+// logDirectoryLosses omits those before the last erasure of the log, which was empty then, and has lost the time of its discard.
+func (s *Store) logDirectoryLosses(ctx context.Context, d directory, losses []*Object) error {
+	log, err := s.Videos.Catalog.LookUpVideo(ctx, d.getLogID())
+	var operations []operation
+	for _, lost := range losses {
+		if lost.ArrivedAt > position(log.DeletionOrder) {
+			operations = append(operations, operation{Kind: recordLostWrite, Object: lost})
+		}
+	}
+	if err != nil || len(operations) == 0 {
+		return err
+	}
+	return s.appendRemoval(ctx, d, operations...)
 }
 
 // SettleWrites returns once each PlainWrite under pathPrefix that has reached this gateway is in its log, as stored or as lost.
