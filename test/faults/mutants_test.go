@@ -85,12 +85,12 @@ var mutants = []mutant{
 	},
 	{
 		name: "corrupt-spill-file", file: "internal/gateway/response/spill.go",
-		original: "if _, err := s.file.Seek(", replacement: "_, _ = s.file.WriteAt(make([]byte, 16), 0); if _, err := s.file.Seek(",
+		original: "s.connection.ReadFrom(s.file.NewReader())", replacement: "s.connection.ReadFrom(io.MultiReader(io.NewSectionReader(s.file, 1, 16), io.NewSectionReader(s.file, 16, 1<<40)))",
 		testPackage: "./internal/gateway/response", testName: "TestSlowViewerHoldsNoMemoryAndReceivesEveryByte", clusterOutput: string(promiseBytes),
 	},
 	{
 		name: "short-checkpoint", file: "internal/gateway/tus/upload.go",
-		original: "checkpoints.write(size))", replacement: "checkpoints.write(size&^4095))",
+		original: "checkpoints.write(file.GetExtent()))", replacement: "checkpoints.write(spool.Extent{Size: size &^ 4095, Checksum: file.GetExtent().Checksum}))",
 		testPackage: "./internal/gateway/tus", testName: "TestBytesThatWereNeverSyncedAreRequestedAgain", clusterOutput: string(promiseOffset),
 	},
 	{
