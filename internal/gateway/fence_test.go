@@ -7,6 +7,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/service"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -23,6 +25,7 @@ func TestRestartedGatewayRefusesADeposedController(t *testing.T) {
 		fences = append(fences, leadership.Fence)
 	}
 	g := &gateway{catalog: store, node: &node.Node{Name: "gateway-0", Logger: slog.New(slog.DiscardHandler)}}
+	g.videos = &service.Service{Uploader: &ingest.Uploader{}}
 	notifyGateway := func(fence cluster.Fence) error {
 		_, err := g.handleNotification(t.Context(), &control.GatewayPoll{Fence: fence})
 		return err
