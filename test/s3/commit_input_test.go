@@ -83,7 +83,7 @@ func (h *harness) testDelayedCommit(t *testing.T) {
 	_, err = fmt.Fprint(connection, "\r\n")
 	require.NoError(t, err)
 	if readStatus(t, connection) == http.StatusOK {
-		t.Skip("open bug s3_delayed_commit_publishes_later_objects: the commit has published objects that were written after it was sent")
+		t.Skip("known issue s3_delayed_commit_publishes_later_objects: the commit has published objects that were written after it was sent")
 	}
 	h.requireNoVideo(t, "delayed")
 }

@@ -53,7 +53,7 @@ func (h *harness) testDeletionsInCheckpoint(t *testing.T, store *catalog.Catalog
 	prefixes, err := h.api.ListStaged(t.Context(), bucket)
 	require.NoError(t, err)
 	if !slices.ContainsFunc(prefixes, func(listed api.StagedPrefix) bool { return listed.Prefix == prefix }) {
-		t.Skip("open bug bucket_staged_omits_old_deletions: a prefix with a staged deletion is not listed")
+		t.Skip("known issue bucket_staged_omits_old_deletions: a prefix with a staged deletion is not listed")
 	}
 }
 
@@ -72,7 +72,7 @@ func (h *harness) testRollbackWithoutSnapshot(t *testing.T, store *catalog.Catal
 	h.commitPrefix(t, prefix)
 	h.requireSuccess(t, http.MethodPost, "/v1/videos/replaced/versions/"+first.Version+"/rollback")
 	if len(listObjects(t, h.endpoints[0], prefix)) == 0 {
-		t.Skip("open bug s3_rollback_to_old_version_omits_keys: the restored version has no keys")
+		t.Skip("known issue s3_rollback_to_old_version_omits_keys: the restored version has no keys")
 	}
 	requireObjects(t, h.endpoints[0], prefix, objects)
 }
