@@ -25,7 +25,7 @@ func TestRestartedGatewayRefusesADeposedController(t *testing.T) {
 		fences = append(fences, leadership.Fence)
 	}
 	g := &gateway{catalog: store, node: &node.Node{Name: "gateway-0", Logger: slog.New(slog.DiscardHandler)}}
-	g.videos = &service.Service{Uploader: &ingest.Uploader{}}
+	g.videos = &service.Service{Config: service.Config{Uploader: &ingest.Uploader{}}}
 	notifyGateway := func(fence cluster.Fence) error {
 		_, err := g.handleNotification(t.Context(), &control.GatewayPoll{Fence: fence})
 		return err
