@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The exit status tells whether a changing file was stored: a failure stores nothing, and a success stores a state that the file had.
+// The upload of a changing file exits with 1. It stores either nothing, or a state that the file had.
 func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 	t.Run("AfterCommit", f.testGrowthAfterCommitIsAFailure)
 	for id, test := range map[string]struct {
