@@ -1452,7 +1452,7 @@ components:
         restored:
           type: object
           description: Identifies the takedowns that a restore has applied, so that the next one does not repeat them. Each POST replaces it.
-          properties: {availability_digest: {type: string}, hides_digest: {type: string}, delete_order: {type: string}, delete_pending: {type: boolean}}
+          properties: {availability_digest: {type: string}, hides_digest: {type: string}, delete_order: {type: string}, delete_pending: {type: boolean}, kept_from: {type: string}, kept_until: {type: string}}
     Hides:
       type: array
       items:

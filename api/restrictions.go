@@ -19,6 +19,9 @@ type RestoreState struct {
 	DeleteOrder uint64 `json:"delete_order,omitempty,string"`
 	// IsDeletePending means that the restore has yet to delete the video, or to confirm that.
 	IsDeletePending bool `json:"delete_pending,omitempty"`
+	// KeptFrom and KeptUntil are the period that the ID had before the restore's last upload, in Unix nanoseconds, or 0.
+	KeptFrom  uint64 `json:"kept_from,omitempty,string"`
+	KeptUntil uint64 `json:"kept_until,omitempty,string"`
 }
 
 // RestrictionOrders are times of a cluster, in nanoseconds. Each increases with every change of its kind.

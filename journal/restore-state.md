@@ -10,9 +10,11 @@ content. Both sides now record the missing facts.
 | A record of the export | `history`: the SHA-256 of up to 1,000 replaced and 1,000 deleted versions | A delete covers the copy of an earlier restore. |
 | The ID's deny list | A digest each of the restored availability and hides, and the export's order of the restored delete | A client's later publish or undelete stands. |
 | The ID's deny list | The cluster's order of the restore's delete, and whether that delete is pending | A later record supersedes only that delete, and the next run completes a failed one. |
+| The ID's deny list | The period before the restore's upload, which overwrites it | An interrupted `--replace` keeps the cluster's period. |
 
 A restore marks a delete as pending, sends the `DELETE`, and confirms it. It withdraws the video only if the token lacks
-the scope, because a later upload would inherit the withdrawal from the trash.
+the scope, because a later upload would inherit the withdrawal from the trash. A later record also ends the
+availability of a deleted video that the cluster has never stored: no client can have set it.
 
 **Cost:** The export and the restore each send one more lookup for each video, and the export one more read of the bucket
 for a new ID. A restored delete takes two more writes. A repeated restore writes nothing for an unchanged video.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -111,6 +112,8 @@ func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
 	runSubtest("a delete covers earlier versions", testDeleteCoversEarlierVersions)
 	runSubtest("a failed delete is completed", testFailedDeleteIsCompleted)
 	runSubtest("each takedown applies once", testEachTakedownAppliesOnce)
+	runSubtest("a deleted video that was never stored leaves no availability", testUnstoredVideoLeavesNoAvailability)
+	runSubtest("an interrupted replacement keeps the period", testInterruptedReplacementKeepsPeriod)
 	runSubtest("a take-over keeps a record that follows a restored delete", func(t *testing.T, f *exportFixture) {
 		f.upload("late", generateClip(1), client.UploadOptions{})
 		f.mirror("0 failed")
@@ -170,6 +173,39 @@ func testDeleteCoversEarlierVersions(t *testing.T, f *exportFixture) {
 	f.run(f.target, 0, "omitted\toverwritten", "import", exportURL, "--replace")
 	f.requireAbsentVideos("old-record")
 	require.Equal(t, "overwritten: available\n", f.target.requireSuccess(t, "availability", "overwritten"))
+}
+
+func testUnstoredVideoLeavesNoAvailability(t *testing.T, f *exportFixture) {
+	f.upload("republished", generateClip(1), client.UploadOptions{Period: api.Period{Until: time.Unix(4e9, 0)}})
+	f.source.requireSuccess(t, "withdraw", "republished")
+	f.mirror("0 failed")
+	f.source.requireSuccess(t, "delete", "republished")
+	f.repeatRestore()
+	f.source.requireSuccess(t, "undelete", "republished")
+	f.source.requireSuccess(t, "publish", "republished")
+	_, err := f.source.client.SetPeriod(t.Context(), "republished", api.Period{})
+	require.NoError(t, err)
+	f.repeatRestore()
+	f.requireSameSettings("republished")
+}
+
+func testInterruptedReplacementKeepsPeriod(t *testing.T, f *exportFixture) {
+	f.upload("licensed", generateClip(1), client.UploadOptions{})
+	f.repeatRestore()
+	expected, err := f.target.client.SetPeriod(t.Context(), "licensed", api.Period{Until: time.Unix(4e9, 0)})
+	require.NoError(t, err)
+	f.uploadPackage("licensed")
+	f.mirror("0 failed")
+	flags := f.target.startInterceptingProxy(t, func(request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/licensed/availability") {
+			request.URL.RawQuery = "unknown"
+		}
+	})
+	f.run(f.target, 1, "failed\tlicensed", append([]string{"import", exportURL, "--replace"}, flags...)...)
+	f.repeatRestore("--replace")
+	actual, err := f.target.client.GetAvailability(t.Context(), "licensed")
+	require.NoError(t, err)
+	require.Equal(t, expected.Period, actual.Period)
 }
 
 func testFailedDeleteIsCompleted(t *testing.T, f *exportFixture) {

@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/command"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 const keptAvailabilityReason = "the cluster has it with a withdrawal or a period that the export lacks, which is kept"
@@ -54,7 +55,7 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 	case v.hasContent() && r.IsDryRun:
 		return outcomeNew, nil
 	case v.hasContent():
-		return outcomeUpdated, v.applySettings(ctx, nil)
+		return outcomeUpdated, v.applySettings(ctx)
 	case stored != nil && slices.Contains(exported.History.Deleted, stored.SHA256):
 		return v.replaceDeletedVideo(ctx)
 	}
@@ -77,11 +78,18 @@ func (v *videoRestore) copyVideo(ctx context.Context, mayFollowDelete bool) (out
 	} else if v.IsDryRun {
 		return outcomeNew, nil
 	}
+	kept, err := v.storeKeptPeriod(ctx)
+	if err != nil {
+		return outcomeFailed, err
+	}
+	isMoreRestricted := replaced == nil && kept.Restricts(exported.getAvailability())
+	exported.restrictAvailability(kept)
 	options := client.UploadOptions{Precondition: client.Precondition{IfAbsent: true, IfNotDeleted: !mayFollowDelete}, SegmentBytes: exported.SegmentBytes, SourceName: exported.SourceName}
 	if replaced != nil {
 		options.Precondition = client.Precondition{IfVersion: replaced.Version}
 	}
-	if exported.isRestricted() || len(exported.PublicPatterns) > 0 {
+	mayInheritRestoringPeriod := replaced != nil && isRestoring(replaced) || replaced == nil && v.applied.DeleteOrder > 0
+	if exported.isRestricted() || len(exported.PublicPatterns) > 0 || mayInheritRestoringPeriod {
 		options.Period = api.RestoringPeriod
 	}
 	uploaded, err := v.uploadSource(ctx, exported, options)
@@ -92,14 +100,43 @@ func (v *videoRestore) copyVideo(ctx context.Context, mayFollowDelete bool) (out
 	if v.stored = uploaded; err != nil {
 		return outcomeFailed, err
 	} else if !options.Period.From.IsZero() {
-		err = v.applySettings(ctx, replaced)
+		err = v.applySettings(ctx)
 	} else {
 		_, err = v.addNewRestrictions(ctx)
 	}
-	if err == nil && replaced == nil && !exported.IsWithdrawn && v.stored.Availability != nil && v.stored.Availability.State == api.StateWithdrawn {
+	if err == nil && isMoreRestricted {
 		return outcomeOmitted, omission(keptAvailabilityReason)
 	}
 	return outcomeCopied, err
+}
+
+// storeKeptPeriod returns the availability that an upload would inherit. It stores the period, which api.RestoringPeriod overwrites.
+func (v *videoRestore) storeKeptPeriod(ctx context.Context) (kept video.Availability, err error) {
+	if v.stored != nil && isRestoring(v.stored) {
+		return v.getKeptPeriod(), nil
+	} else if kept = getStoredAvailability(v.stored); v.stored == nil && v.applied.DeleteOrder > 0 {
+		// This request ends the availability of a restored delete that has no video in the trash.
+		if _, err := v.Client.AddRestrictions(ctx, v.exported.ID, api.Restrictions{Restored: v.applied}); err != nil {
+			return kept, err
+		}
+		restrictions, err := v.Client.GetRestrictions(ctx, v.exported.ID)
+		if err != nil {
+			return kept, err
+		}
+		kept = video.Availability{IsWithdrawn: restrictions.IsWithdrawn, Period: video.Period(restrictions.Period)}
+		if kept.From.Equal(api.RestoringPeriod.From) {
+			kept.Period = v.getKeptPeriod().Period
+		}
+	}
+	if from, until := schema.EncodeTime(kept.From), schema.EncodeTime(kept.Until); from != v.applied.KeptFrom || until != v.applied.KeptUntil {
+		v.applied.KeptFrom, v.applied.KeptUntil, v.expected.KeptFrom, v.expected.KeptUntil = from, until, from, until
+		_, err = v.Client.AddRestrictions(ctx, v.exported.ID, api.Restrictions{Restored: v.applied})
+	}
+	return kept, err
+}
+
+func (v *videoRestore) getKeptPeriod() video.Availability {
+	return video.Availability{Period: video.Period{From: schema.DecodeTime(v.applied.KeptFrom), Until: schema.DecodeTime(v.applied.KeptUntil)}}
 }
 
 // refuseReplacement applies the takedowns of the record if the cluster has an earlier version of its video.
@@ -223,10 +260,10 @@ func (v *videoRestore) addRestrictions(ctx context.Context, skipped api.RestoreS
 	return result.IsChanged, err
 }
 
-// applySettings ends api.RestoringPeriod with its last request. It keeps the period of replaced, which may be nil.
-func (v *videoRestore) applySettings(ctx context.Context, replaced *api.Video) error {
+// applySettings ends api.RestoringPeriod with its last request.
+func (v *videoRestore) applySettings(ctx context.Context) error {
 	exported := v.exported
-	exported.restrictAvailability(getStoredAvailability(replaced))
+	exported.restrictAvailability(v.getKeptPeriod())
 	if _, err := v.addRestrictions(ctx, api.RestoreState{}); err != nil {
 		return err
 	}

@@ -48,6 +48,8 @@ type RestoreState struct {
 	HidesDigest        uint64 `cbor:"2,keyasint,omitempty"`
 	DeleteOrder        uint64 `cbor:"3,keyasint,omitempty"`
 	IsDeletePending    bool   `cbor:"4,keyasint,omitempty"`
+	KeptFrom           uint64 `cbor:"5,keyasint,omitempty"`
+	KeptUntil          uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // RestoredTakedowns distinguishes the takedowns of a restore from those of clients.

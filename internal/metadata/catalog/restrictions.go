@@ -68,13 +68,14 @@ func (c *Catalog) RestoreRestrictions(ctx context.Context, id string, restrictio
 	if err != nil {
 		return false, err
 	}
-	restored := state.GetRestoredTakedowns()
+	restored, clearsHeld := state.GetRestoredTakedowns(), false
 	if state.IsDeleteRestored(c.Now()) {
-		restored.TrashOrder = state.GetLastOrder()
+		// Only a restore can have set Held, so a later record of the export supersedes it.
+		restored.TrashOrder, clearsHeld = state.GetLastOrder(), !isDeleted && restrictions.Availability.IsZero()
 	} else if isDeleted && state.GetCurrent() == nil && state.GetLastOrder() == 0 {
 		// The order is stored before the delete, which would look like a client's after a crash.
 		restrictions.Deletions.TrashOrder, restored.TrashOrder, restored.State.DeleteOrder = order, order, next.DeleteOrder
-		if err := c.storeRestoredTakedowns(ctx, id, restored); err != nil {
+		if err := c.storeRestoredTakedowns(ctx, id, restored, false); err != nil {
 			return false, err
 		}
 	}
@@ -82,10 +83,10 @@ func (c *Catalog) RestoreRestrictions(ctx context.Context, id string, restrictio
 		return isChanged, err
 	}
 	restored.State = next
-	return isChanged, c.storeRestoredTakedowns(ctx, id, restored)
+	return isChanged, c.storeRestoredTakedowns(ctx, id, restored, clearsHeld)
 }
 
-func (c *Catalog) storeRestoredTakedowns(ctx context.Context, id string, restored video.RestoredTakedowns) error {
+func (c *Catalog) storeRestoredTakedowns(ctx context.Context, id string, restored video.RestoredTakedowns, clearsHeld bool) error {
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
 		return c.getShard(id).update(ctx, func(ctx context.Context) (*change, error) {
 			state, err := c.getShard(id).readState(ctx, id)
@@ -94,6 +95,9 @@ func (c *Catalog) storeRestoredTakedowns(ctx context.Context, id string, restore
 			}
 			return c.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (isChanged bool, _ videostate.Operation) {
 				isChanged, list.Restored = list.Restored != restored, restored
+				if clearsHeld && !list.Held.Availability.IsZero() {
+					isChanged, list.Held = true, video.HeldAvailability{}
+				}
 				return isChanged, ""
 			})
 		})
