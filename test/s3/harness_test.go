@@ -21,6 +21,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -38,9 +39,10 @@ type harness struct {
 	endpoints []*minio.Client
 }
 
-func startHarness(t *testing.T, storageNodeCount int) *harness {
+func startHarness(t *testing.T, storageNodeCount int, gatewayFlags ...string) *harness {
 	t.Parallel()
-	h := &harness{Cluster: testcluster.Start(t, localcluster.Config{StorageNodes: storageNodeCount, Gateways: 2, ShardCount: 2, ServesS3: true})}
+	flags := map[cluster.Role][]string{cluster.RoleGateway: gatewayFlags}
+	h := &harness{Cluster: testcluster.Start(t, localcluster.Config{StorageNodes: storageNodeCount, Gateways: 2, ShardCount: 2, ServesS3: true, ExtraFlags: flags})}
 	var err error
 	h.api, err = h.NewClient()
 	require.NoError(t, err)

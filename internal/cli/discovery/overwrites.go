@@ -79,9 +79,11 @@ func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(k
 	newMixtureError := func(overwritten Member) error {
 		return fmt.Errorf("%w: %q was overwritten after its import, but %q was not", ErrMayBeMixed, overwritten.Name, earlier[0].Name)
 	}
+	// A receipt of v0.8.0 has no key of a segment.
+	hasUnknownKeys := slices.ContainsFunc(earlier, func(member Member) bool { return !wasImported(FormatImportKey(member.Name)) })
 	for _, member := range later {
 		// An unchanged playlist references no new file.
-		if key := FormatImportKey(member.Name); key != "" && (hasReferences && len(laterPlaylists) == 0 || wasImported(key)) {
+		if key := FormatImportKey(member.Name); key != "" && (hasReferences && len(laterPlaylists) == 0 || hasUnknownKeys || wasImported(key)) {
 			return newMixtureError(member)
 		}
 	}

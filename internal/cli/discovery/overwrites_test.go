@@ -31,3 +31,11 @@ func TestPartlyOverwrittenPackageIsRecognized(t *testing.T) {
 		require.Equal(t, isMixed, errors.Is(checkOneEncoding(members, time.Unix(1, 0), wasImported, listsSegments), ErrMayBeMixed), written)
 	}
 }
+
+func TestOverwriteIsRecognizedWithoutKeysOfSegments(t *testing.T) {
+	var members []Member
+	for name, seconds := range map[string]int64{"film.mpd": 2, "a-1.m4s": 2, "a-2.m4s": 1} {
+		members = append(members, Member{File: File{Name: name, ModifiedAt: time.Unix(seconds, 0)}, IsReferenced: true})
+	}
+	require.ErrorIs(t, checkOneEncoding(members, time.Unix(1, 0), IsPlaylist, nil), ErrMayBeMixed)
+}
