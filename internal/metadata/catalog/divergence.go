@@ -107,7 +107,7 @@ func (m *mirroring) loadDivergence(ctx context.Context, site video.Site) (*video
 	}
 	local := state.newSnapshot(m.Now())
 	switch m.divergence = stored; {
-	case site.IsUnmerged && former.Divergence != nil && former.Divergence.Epoch > site.BaseEpoch:
+	case former.Divergence != nil && former.Divergence.Epoch > site.BaseEpoch && (site.IsUnmerged || former.Divergence.Epoch > site.Epoch):
 		if base := former.Divergence.Base; stored.Epoch != former.Divergence.Epoch {
 			stored.Divergence = videostate.Divergence{Epoch: former.Divergence.Epoch, Incarnation: incarnation, Base: base, Writes: base.FindWrites(local)}
 		}
