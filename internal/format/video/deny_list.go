@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -40,6 +41,8 @@ type DenyList struct {
 	Held HeldAvailability `cbor:"7,keyasint,omitzero"`
 	// Restored is zero unless a restore has applied a takedown.
 	Restored RestoredTakedowns `cbor:"9,keyasint,omitzero"`
+	// Uncopied is stored on a standby, while the ID has no current version there.
+	Uncopied UncopiedAvailability `cbor:"10,keyasint,omitzero"`
 }
 
 // RestoreState is api.RestoreState.
@@ -57,6 +60,20 @@ type RestoredTakedowns struct {
 	State RestoreState `cbor:"1,keyasint,omitzero"`
 	// TrashOrder is this cluster's order of the last delete that a restore has made.
 	TrashOrder uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// UncopiedAvailability is that of a video whose bytes the mirror has yet to copy. It ends with the ID's next delete, which changes DeletionOrder.
+type UncopiedAvailability struct {
+	Held          HeldAvailability `cbor:"1,keyasint"`
+	DeletionOrder uint64           `cbor:"2,keyasint,omitempty"`
+}
+
+// GetAvailability returns what an upload inherits at now, if the ID has deletionOrder and no current version.
+func (u UncopiedAvailability) GetAvailability(now time.Time, deletionOrder uint64) Availability {
+	if u.DeletionOrder != deletionOrder || !now.Before(u.Held.ExpiresAt) {
+		return Availability{}
+	}
+	return u.Held.Availability
 }
 
 // DenyEntry hides the files of Pattern, except those of Exceptions. All patterns are in Unicode NFC.

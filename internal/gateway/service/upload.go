@@ -86,7 +86,7 @@ func (s *Service) ingestAsset(ctx context.Context, upload ingest.Request, source
 	playback.AddManifestFields(description, result.Manifest)
 	if inherited := result.Availability; result.Replaced == nil && !inherited.IsZero() && !inherited.Equal(video.Availability{Period: *cmp.Or(upload.Period, &video.Period{})}) {
 		description.Warnings = append(slices.Clip(description.Warnings), fmt.Sprintf(
-			"the video has inherited the withdrawal or the period of the deleted one with its ID, and is %s: publish it, or set its availability, to change that", description.Availability.State))
+			"the video has inherited the withdrawal or the period of an earlier one with its ID, and is %s: publish it, or set its availability, to change that", description.Availability.State))
 	}
 	if result.Manifest.Package != nil {
 		s.updateFileWarnings(ctx, description)

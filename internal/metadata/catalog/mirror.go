@@ -201,7 +201,7 @@ type mirroring struct {
 func (m *mirroring) applySteps(ctx context.Context) error {
 	getHistory(ctx).requiresRange = true
 	needsFileStep := m.Source.HasFileRules() || m.Source.DenyList.Sequence > 0 || slices.ContainsFunc(m.Source.Versions, func(version videostate.SnapshotVersion) bool { return version.PatternOrder > 0 })
-	if needsFileStep = needsFileStep || m.Source.Current == nil; needsFileStep {
+	if needsFileStep = needsFileStep || m.Source.Current == nil || !m.Source.GetAvailability().IsZero(); needsFileStep {
 		if err := m.applyFileSteps(ctx); err != nil {
 			return err
 		}
@@ -233,7 +233,7 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 	return m.shard.update(ctx, m.prepareLastStep)
 }
 
-// applyFileSteps takes one step for a video, and up to two for an absent one.
+// applyFileSteps takes one step for a video, and up to three for an absent one.
 func (m *mirroring) applyFileSteps(ctx context.Context) error {
 	for isConverged := false; !isConverged; {
 		if err := m.shard.update(ctx, func(ctx context.Context) (next *change, err error) {
@@ -442,7 +442,7 @@ func (m *mirroring) addCopy(ctx context.Context, next *change, state *storedStat
 // prepareRestrictionsOfAbsentVideo keeps an undelete or the next upload from publishing what the source has hidden or
 // withdrawn. It removes no entry of the deny list, because the patterns of the trash cannot be edited.
 func (m *mirroring) prepareRestrictionsOfAbsentVideo(ctx context.Context) (*change, error) {
-	if len(m.Source.DenyList.Entries) == 0 && m.Source.DeletedAvailability.IsZero() {
+	if len(m.Source.DenyList.Entries) == 0 && m.Source.GetAvailability().IsZero() {
 		return nil, nil
 	}
 	guard, site, err := m.prepareGuard(ctx)
@@ -458,10 +458,23 @@ func (m *mirroring) prepareRestrictionsOfAbsentVideo(ctx context.Context) (*chan
 		return nil, err
 	}
 	next, err := m.prepareDenyListStep(ctx, state, new(target.GetTrashRestrictions()), m.RetainFor)
+	if err == nil && next == nil && target.Current != nil && !m.IsMerge {
+		next, err = m.prepareUncopiedAvailability(ctx, state, target.Current.Availability)
+	}
 	if err != nil || next == nil {
 		return nil, err
 	}
 	return m.addGuard(ctx, next, guard), nil
+}
+
+// prepareUncopiedAvailability returns nil if an upload would inherit availability. The value expires before the record of any later delete.
+func (m *mirroring) prepareUncopiedAvailability(ctx context.Context, state *storedState, availability video.Availability) (*change, error) {
+	return m.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (bool, videostate.Operation) {
+		previous := list.Uncopied.GetAvailability(m.Now(), state.GetLastOrder())
+		list.Uncopied.DeletionOrder = state.GetLastOrder()
+		list.Uncopied.Held = video.HeldAvailability{Availability: availability, ExpiresAt: m.Now().Add(MaxMirrorGap)}
+		return !previous.Equal(availability), ""
+	})
 }
 
 // prepareFileStep copies the deny list and the patterns of all versions in one transaction.

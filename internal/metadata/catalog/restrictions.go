@@ -224,20 +224,25 @@ func (c *Catalog) prepareTrash(ctx context.Context, id string, restrictions vide
 
 // readInheritedState is readState with all that State.GetAvailability needs.
 func (s *shard) readInheritedState(ctx context.Context, id string) (*storedState, error) {
-	state, err := s.readState(ctx, id)
+	state, err := s.readStateWithDenyList(ctx, id, listStateReads(id)...)
 	if err != nil || state.Current != nil || state.TrashOrder == 0 {
 		return state, err
 	}
-	results, err := s.readComplete(ctx, append(listStateReads(id), clientv3.OpGet(schema.ReplacedPrefix+id+"/", clientv3.WithPrefix()), clientv3.OpGet(formatDenyListKey(id)))...)
+	return s.readStateWithDenyList(ctx, id, append(listStateReads(id), clientv3.OpGet(schema.ReplacedPrefix+id+"/", clientv3.WithPrefix()))...)
+}
+
+// readStateWithDenyList is readStateKeys with the availabilities that the deny list holds.
+func (s *shard) readStateWithDenyList(ctx context.Context, id string, reads ...clientv3.Op) (*storedState, error) {
+	results, err := s.readComplete(ctx, append(reads, clientv3.OpGet(formatDenyListKey(id)))...)
 	if err != nil {
 		return nil, err
 	}
+	state, err := decodeState(id, results[:len(reads)]...)
+	if err != nil || state.Current != nil {
+		return state, err
+	}
 	var list video.DenyList
-	if _, err := schema.DecodeOptionalValue(results[3], &list); err != nil {
-		return nil, err
-	}
-	if state, err = decodeState(id, results[:3]...); err == nil {
-		state.Held = list.Held
-	}
+	_, err = schema.DecodeOptionalValue(results[len(reads)], &list)
+	state.Held, state.Uncopied = list.Held, list.Uncopied
 	return state, err
 }

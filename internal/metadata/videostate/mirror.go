@@ -95,6 +95,7 @@ func (a Mirror) apply(t *transition) error {
 	case t.FindSibling(source.Version) != nil:
 		a.restoreSibling(t, t.FindSibling(source.Version), source)
 	case t.Current == nil:
+		a.restrictTrash(t)
 		return nil
 	default: // The outdated version gets no permission that was meant for its successor. Its expiry ends it too, because a later purge has no record.
 		a.restrictCurrent(t, source.Availability.Intersect(video.Availability{IsWithdrawn: a.Source.HasRemoved(t.Current.Version)}))

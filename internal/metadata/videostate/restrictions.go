@@ -88,12 +88,14 @@ func compareCommitOrders(x, y *video.Record) int {
 func (s *State) GetAvailability(now time.Time) video.Availability {
 	if s.Current != nil {
 		return s.Current.Availability
-	} else if entries := s.ListTrashEntries(now); len(entries) > 0 {
-		return entries[0].Availability
-	} else if s.TrashOrder > 0 && now.Before(s.Held.ExpiresAt) {
-		return s.Held.Availability
 	}
-	return video.Availability{}
+	uncopied := s.Uncopied.GetAvailability(now, s.GetLastOrder())
+	if entries := s.ListTrashEntries(now); len(entries) > 0 {
+		return entries[0].Availability.Intersect(uncopied)
+	} else if s.TrashOrder > 0 && now.Before(s.Held.ExpiresAt) {
+		return s.Held.Availability.Intersect(uncopied)
+	}
+	return uncopied
 }
 
 // GetRestrictions needs all retained records, and Held. It omits Removals and DenyList, which a State lacks.

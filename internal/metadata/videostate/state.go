@@ -20,6 +20,8 @@ type State struct {
 	schema.Deletions
 	// Held is that of the deny list. Only GetAvailability reads it, and no command changes it.
 	Held video.HeldAvailability
+	// Uncopied is that of the deny list too, but is set only for a new version.
+	Uncopied video.UncopiedAvailability
 }
 
 // FindRetained returns nil if Retained lacks version.
