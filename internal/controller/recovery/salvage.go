@@ -54,6 +54,8 @@ type LostWrite struct {
 	record           *video.Record
 	previousPatterns []string
 	erasureOrder     uint64
+	// laterUpload has followed an erasure, and was replaced by a rollback to an erased version.
+	laterUpload *video.Record
 	// followsDelete means that a purge has removed its version from the trash.
 	followsDelete bool
 	// restrictions are those of a change of the availability, or of a delete that does not erase the current version.
@@ -200,7 +202,10 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		case merged.stored != nil && merged.isRemoved:
 			write.Kind, write.IsCurrent, order = WritePurge, isCurrent, cmp.Or(merged.removalOrder, evidence.deletionOrder, order)
 			write.followsDelete = merged.removalOrder > max(state.TrashOrder, evidence.trashOrder) || merged.record != nil && !merged.record.Deletion.IsZero()
-			if isCurrent && (merged.mayBeDeleted || evidence.trashOrder <= merged.order && (merged == newest || newest == nil)) {
+			if isCurrent {
+				write.laterUpload = findLaterUpload(state, merged.stored.CreatedAt, max(evidence.deletionOrder, evidence.trashOrder))
+			}
+			if isCurrent && (write.laterUpload != nil || merged.mayBeDeleted || evidence.trashOrder <= merged.order && (merged == newest || newest == nil)) {
 				write.Kind, write.erasureOrder, isErased = WriteDelete, max(evidence.deletionOrder, merged.order), true
 			}
 		case merged.stored != nil && merged == newest && current != nil && !isCurrent:
@@ -231,7 +236,19 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		writes = append(writes, lost.listWrites(hasTrashedUpload)...)
 	}
 	slices.SortStableFunc(writes, func(a, b LostWrite) int { return a.getRank() - b.getRank() })
-	return writes
+	return delayDelete(writes, current)
+}
+
+// delayDelete moves a delete behind the upload that has followed it, if current has changed since. The delete would get the order of that change, and cover the upload.
+func delayDelete(writes []LostWrite, current *catalog.VersionState) []LostWrite {
+	deleteIndex := slices.IndexFunc(writes, func(write LostWrite) bool {
+		return write.Kind == WriteDelete && write.IsCurrent && write.erasureOrder == 0
+	})
+	uploadIndex := slices.IndexFunc(writes, func(write LostWrite) bool { return write.Kind == WriteUpload && write.IsCurrent && !write.IsTrashed })
+	if deleteIndex < 0 || uploadIndex < 0 || current.GetCommitOrder() < schema.EncodeTime(writes[uploadIndex].WrittenAt) || writes[uploadIndex].FragmentCount < video.DataFragments {
+		return writes
+	}
+	return slices.Concat(writes[:deleteIndex], writes[deleteIndex+1:uploadIndex+1], writes[deleteIndex:deleteIndex+1], writes[uploadIndex+1:])
 }
 
 // getRank puts the purge of a replaced version before the delete that would move it to the trash.
@@ -305,7 +322,9 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 	case WriteRestriction:
 		return s.restrictPatterns(ctx, write)
 	case WriteDelete, WriteAvailability:
-		if write.erasureOrder > 0 {
+		if write.laterUpload != nil { // The next listing purges only the erased versions.
+			_, _, err = s.catalog.RollBack(ctx, write.laterUpload.Reference(), isUnchanged, s.catalog.GetRecoveredRetention())
+		} else if write.erasureOrder > 0 {
 			return s.catalog.SalvageErasure(ctx, write.ID, isUnchanged, write.erasureOrder)
 		} else if _, err = s.catalog.ApplyRestrictions(ctx, write.ID, write.restrictions, s.catalog.GetRecoveredRetention()); err == nil {
 			err = s.recordOwnCommit(ctx, state)
@@ -330,6 +349,19 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 		return s.catalog.SalvageVersion(ctx, *write.record, write.IsCurrent)
 	}
 	return err
+}
+
+// findLaterUpload returns the newest replaced version that has followed the lost delete at order, or nil. The current version is of createdAt.
+func findLaterUpload(state *catalog.VideoState, createdAt time.Time, order uint64) (later *video.Record) {
+	if order <= state.GetLastOrder() || schema.EncodeTime(createdAt) > order {
+		return nil
+	}
+	for _, record := range state.ListServedVersions() {
+		if schema.EncodeTime(record.CreatedAt) > order && (later == nil || record.CreatedAt.After(later.CreatedAt)) {
+			later = record
+		}
+	}
+	return later
 }
 
 // recordOwnCommit keeps the salvage's change of the current version from superseding the lost writes that follow it.

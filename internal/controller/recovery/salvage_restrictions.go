@@ -64,7 +64,8 @@ func (h commitHistory) selectUnknownRestrictions(lost *video.Record) video.Avail
 	unknown, order := lost.Availability, getChangeOrder(lost)
 	var firstOrder uint64 // of the commit that was in force at order
 	for _, commit := range h {
-		if other := getChangeOrder(commit.Record); !video.IsLaterCommit(other, order) {
+		isSalvaged := commit.Version == lost.Version && commit.GetCommitOrder() > lost.GetCommitOrder() // An earlier salvage has retained lost.
+		if other := getChangeOrder(commit.Record); !video.IsLaterCommit(other, order) && !isSalvaged {
 			firstOrder = max(firstOrder, other)
 		}
 	}

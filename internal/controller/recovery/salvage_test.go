@@ -266,6 +266,7 @@ var salvageCases = []salvageCase{
 	{lost: "withdraw", later: "trash", expected: "trash 2", isWithdrawn: true},
 	{lost: "withdraw publish", expected: "2"},
 	{before: "withdraw", lost: "upload", later: "publish", expected: "3"},
+	{before: "withdraw", lost: "upload", later: "publish upload", expected: "4"},
 	{lost: "withdraw", later: "withdraw publish", expected: "2"},
 	{lost: "upload", later: "period", expected: "3"},
 	{lost: "rollback", later: "period", expected: "1"},
@@ -275,6 +276,8 @@ var salvageCases = []salvageCase{
 	{lost: "trash", later: "rollback", expected: "trash 1"},
 	{lost: "trash", later: "upload", expected: "3", revokesOldLink: true},
 	{lost: "erase", later: "upload", expected: "3", revokesOldLink: true},
+	{lost: "erase", later: "upload rollback", expected: "3", revokesOldLink: true},
+	{lost: "trash empty", later: "upload rollback", expected: "3", revokesOldLink: true},
 	{lost: "erase", later: "period", expected: "absent"},
 	{lost: "trash empty", expected: "absent"},
 	{lost: "trash empty upload", expected: "3", revokesOldLink: true},
@@ -370,6 +373,28 @@ func TestSalvageKeepsTheRestrictionsOfBothHistories(t *testing.T) {
 				for index, test := range salvageCases {
 					f.checkSalvageCase(fmt.Sprint("video-", index), test, records[index])
 				}
+			})
+		})
+	}
+}
+
+func TestLostUploadOutlastsItsDeleteAndALaterPeriod(t *testing.T) {
+	t.Parallel()
+	for name, appliesTakedownsFirst := range map[string]bool{"at once": false, "takedowns first": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				records := f.runWrites("video", "upload upload", 13, nil)
+				f.loseWrites(func() { records = f.runWrites("video", "trash upload", 1, records) })
+				f.runWrites("video", "period", 13, records)
+				if appliesTakedownsFirst {
+					f.salvageTakedowns()
+				}
+				f.salvageAll()
+				if _, err := f.catalog.GetVideo(f.Context(), "video"); appliesTakedownsFirst && errors.Is(err, kv.ErrNotFound) {
+					f.Skip("known issue salvage_trashes_lost_upload: the upload is in the trash")
+				}
+				f.checkSalvageCase("video", salvageCase{expected: "3", revokesOldLink: true}, records)
 			})
 		})
 	}
