@@ -44,6 +44,9 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 			return outcomeFailed, errors.New("an earlier restore has applied a delete that is later than this record: pass --reimport to store it again")
 		}
 	}
+	if order := exported.Orders.Delete; isDeleted && exported.DeletedAt.IsZero() && order > 0 && order != v.applied.DeleteOrder && !r.IncludesDeleted {
+		return outcomeFailed, errors.New("both clusters have deleted it, and the source has stored it again since: pass --reimport to store it, or delete it on the source")
+	}
 	isOmitted := isDeleted && (!r.IncludesDeleted || exported.Size == 0)
 	exported.restrictAvailability(video.Availability{IsWithdrawn: isDeleted && !isOmitted})
 	v.expected = exported.getRestoreState(v.applied)

@@ -25,7 +25,7 @@ func readRestrictions(ctx context.Context, connection *client.Client, id string)
 
 // getRestoreState returns the state that follows previous once the takedowns of the record are applied.
 func (r *record) getRestoreState(previous api.RestoreState) api.RestoreState {
-	state := api.RestoreState{DeleteOrder: previous.DeleteOrder, KeptFrom: previous.KeptFrom, KeptUntil: previous.KeptUntil}
+	state := api.RestoreState{DeleteOrder: cmp.Or(r.Orders.Delete, previous.DeleteOrder), KeptFrom: previous.KeptFrom, KeptUntil: previous.KeptUntil}
 	if from, until := r.Period.FormatBounds(); !r.getAvailability().IsZero() {
 		state.AvailabilityDigest = xxh3.HashString(fmt.Sprintf("%t %q %q %d", r.IsWithdrawn, from, until, r.Orders.Availability))
 	}
