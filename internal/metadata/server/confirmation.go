@@ -32,6 +32,7 @@ const unconfirmedSuffix = ".unconfirmed"
 type restart struct {
 	Position    control.LogPosition `json:"position"`
 	HasOldDisks bool                `json:"has_old_disks"`
+	IsEmptied   bool                `json:"is_emptied,omitempty"`
 }
 
 const recoveryAdvice = "run `vodstore catalog recover --accept-data-loss`, which rebuilds the catalog from the storage nodes"
@@ -83,7 +84,7 @@ func (r *replica) writeState(suffix string, value any, exists bool) error {
 func (r *replica) loadConfirmation() {
 	var saved restart
 	r.status.IsUnconfirmed = r.readState(unconfirmedSuffix, &saved)
-	r.status.RestartPosition, r.status.HasOldDisks = saved.Position, saved.HasOldDisks
+	r.status.RestartPosition, r.status.HasOldDisks, r.status.IsEmptied = saved.Position, saved.HasOldDisks, saved.IsEmptied
 }
 
 // saveConfirmation updates the file with unconfirmedSuffix, and the status. It requires confirmationMutex.
@@ -99,6 +100,7 @@ func (r *replica) saveConfirmation(isConfirmed bool, state restart) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.status.IsUnconfirmed, r.status.RestartPosition, r.status.HasOldDisks = !isConfirmed, state.Position, state.HasOldDisks
+	r.status.IsEmptied = state.IsEmptied
 	return nil
 }
 
@@ -151,7 +153,7 @@ func (m *member) receiveRestart(_ context.Context, request *control.RestartAnnou
 	r.confirmationMutex.Lock()
 	defer r.confirmationMutex.Unlock()
 	status := r.getStatus()
-	next := restart{Position: selectLaterPosition(status.RestartPosition, request.Position), HasOldDisks: status.HasOldDisks}
+	next := restart{Position: selectLaterPosition(status.RestartPosition, request.Position), HasOldDisks: status.HasOldDisks, IsEmptied: status.IsEmptied}
 	if server := r.server.Load(); r.isConfirmed.Load() && server == nil {
 		return nil, errors.New("its replica is starting")
 	} else if r.isConfirmed.Load() {

@@ -177,7 +177,7 @@ func (r *replica) removeFiles() {
 	r.forcedRecovery.Store(nil)
 	r.mutex.Lock()
 	r.status.Incarnation, r.status.Damage, r.status.IsUnconfirmed, r.isDamaged = 0, "", false, false
-	r.status.RestartPosition, r.status.HasOldDisks = control.LogPosition{}, false
+	r.status.RestartPosition, r.status.HasOldDisks, r.status.IsEmptied = control.LogPosition{}, false, false
 	r.mutex.Unlock()
 	r.loadPosition()
 	debug.FreeOSMemory()

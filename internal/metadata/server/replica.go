@@ -218,7 +218,7 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 			if err := r.installFiles(nil, 0); err != nil {
 				return err
 			}
-			return r.beginHistory(isConfirmed, restart{Position: restartPosition})
+			return r.beginHistory(isConfirmed, restart{Position: restartPosition, IsEmptied: !isForced})
 		case actionIdle:
 			r.waitUntilAssigned(ctx)
 			delay = waits.NextBackOff()

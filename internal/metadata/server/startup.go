@@ -44,6 +44,11 @@ func (r report) supersedes(other report) bool {
 	return mayBeOtherHistory && r.getWrittenPosition().Compare(other.RestartPosition) > 0 && other.LastWrite.Compare(other.RestartPosition) <= 0
 }
 
+// canReplace reports whether other may start empty beside r.
+func (r report) canReplace(other report) bool {
+	return r.supersedes(other) || other.IsEmptied && !r.isSuperseded && r.getWrittenPosition().Compare(other.RestartPosition) >= 0
+}
+
 // supersededPosition ranks a superseded replica between the empty ones and all others.
 var supersededPosition = control.LogPosition{Index: 1}
 
@@ -113,6 +118,9 @@ func decideReplicaStart(name string, configuration *control.ShardConfiguration, 
 		if member.isSuperseded && (member.Started || !member.HasOldDisks) {
 			return startDecision{detail: fmt.Sprintf("waiting for %s to leave its old disk", member.Name)}
 		}
+		if member.IsEmptied && !member.Started && etcdadapter.IsInitial(member.Position) && !isForced { // It has restarted before its copy.
+			member.isSuperseded, member.Position, member.Incarnation = true, supersededPosition, findMaxIncarnation(reports)
+		}
 		if !configuration.Replicas[index].IsLearner {
 			voters = append(voters, member)
 		}
@@ -125,7 +133,7 @@ func decideReplicaStart(name string, configuration *control.ShardConfiguration, 
 	// It completes the majority as it would have before its election, but without the entries of that.
 	if decision.action == actionUseDisk && voters[self].isSuperseded {
 		decision = startDecision{detail: "the disk is old; waiting for a voter with a later one"}
-		if slices.ContainsFunc(voters, func(member report) bool { return member.Started && member.supersedes(voters[self]) }) {
+		if slices.ContainsFunc(voters, func(member report) bool { return member.Started && member.canReplace(voters[self]) }) {
 			decision = startDecision{action: actionStartEmpty, detail: "starting empty beside a member with a later disk"}
 		}
 	}
@@ -181,10 +189,14 @@ func decideStart(self int, reports []report, isForced bool) startDecision {
 	}
 }
 
+func findMaxIncarnation(reports []report) uint64 {
+	return slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Incarnation, b.Incarnation) }).Incarnation
+}
+
 // discardOldIncarnations makes a disk from before a restore or forced recovery count as empty. Its
 // log belongs to another history, however new it looks.
 func discardOldIncarnations(reports []report) []report {
-	newest := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Incarnation, b.Incarnation) }).Incarnation
+	newest := findMaxIncarnation(reports)
 	reports = slices.Clone(reports)
 	for index := range reports {
 		if reports[index].Incarnation < newest {

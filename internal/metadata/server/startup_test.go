@@ -130,6 +130,10 @@ func TestStartAfterAChangeOfMembers(t *testing.T) {
 	elected.Position.Term, elected.IsUnconfirmed, elected.RestartPosition = 3, true, stopped(5).Position
 	refused, waiting, written, present := elected, elected, elected, stopped(9)
 	refused.HasOldDisks, waiting.Started, waiting.HasLeader, written.LastWrite, present.Position.Term = true, true, true, elected.Position, 2
+	emptied := stopped(0)
+	emptied.Position, emptied.IsUnconfirmed, emptied.IsEmptied, emptied.RestartPosition = control.LogPosition{Term: 1, Index: 1}, true, true, present.Position
+	emptiedForLaterLog := emptied
+	emptiedForLaterLog.RestartPosition = elected.Position
 	runningRefused, startedPresent := refused, present
 	runningRefused.Started, startedPresent.Started = true, true
 	startedPresent.IsUnconfirmed, startedPresent.RestartPosition = true, present.Position
@@ -152,6 +156,8 @@ func TestStartAfterAChangeOfMembers(t *testing.T) {
 		"longer log beside an old leader":  {"0", newConfiguration(3, 0), []report{present, waiting, waiting}, actionWait},
 		"an unconfirmed one has a write":   {"0", newConfiguration(3, 0), []report{written, present, stopped(0)}, actionUseDisk},
 		"refused before an empty one":      {"2", newConfiguration(3, 0), []report{stopped(0), startedPresent, refused}, actionStartEmpty},
+		"emptied before a restart":         {"0", newConfiguration(3, 0), []report{emptied, startedPresent, stopped(0)}, actionStartEmpty},
+		"emptied for an absent log":        {"0", newConfiguration(3, 0), []report{emptiedForLaterLog, startedPresent, stopped(0)}, actionWait},
 		"disk of a removed replica":        {"0", newConfiguration(3, 0), []report{removed, started, stopped(0)}, actionWait},
 	} {
 		for index := range test.reports {

@@ -78,6 +78,8 @@ type ShardStatus struct {
 	RestartPosition LogPosition `json:"restart_position,omitzero"`
 	// HasOldDisks means that a storage node or another disk has had a commit that this history lacks.
 	HasOldDisks bool `json:"has_old_disks,omitempty"`
+	// IsEmptied means that the replica has started empty in place of a superseded log, and so has lost no write.
+	IsEmptied bool `json:"is_emptied,omitempty"`
 	// Commit is the last of a running replica that is unconfirmed, or nil until it has read that through a leader.
 	Commit *Commit `json:"commit,omitempty"`
 	// Refusal is why such a replica has failed its last comparison with the storage nodes.
