@@ -2,8 +2,12 @@ package operations_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -80,6 +84,7 @@ func TestDelaysNameTheViewerAndTheDisk(t *testing.T) {
 
 // Two viewers wait for one read, whose servers are paused for longer than their buffers last.
 func (f *fixture) testDelayOfASharedRead(t *testing.T) {
+	require.Eventually(t, func() bool { return f.getStallRatio(t) == 0 }, time.Minute, 100*time.Millisecond)
 	record, _ := f.uploadSynthetic(t, "shared")
 	signalHomes := func(signal syscall.Signal) {
 		for _, holders := range record.Fragments[:5] {
@@ -90,8 +95,10 @@ func (f *fixture) testDelayOfASharedRead(t *testing.T) {
 	for range 2 {
 		targets = append(targets, f.cluster.Gateways[0]+listSegments(t, f.cluster.Gateways[0], record.PlaybackPath)[1].Path+"?CMCD=bl%3D1000")
 	}
-	require.Eventually(t, func() bool { return f.getStallRatio(t) == 0 }, time.Minute, 100*time.Millisecond)
 	signalHomes(syscall.SIGSTOP)
+	for _, holders := range record.Fragments[:5] {
+		require.Eventually(t, func() bool { return isProcessStopped(f.cluster.GetProcess(holders[0]).PID) }, time.Minute, time.Millisecond)
+	}
 	var requests sync.WaitGroup
 	for _, target := range targets {
 		requests.Go(func() { sendRequest(t, http.MethodGet, target, nil, nil) })
@@ -104,6 +111,15 @@ func (f *fixture) testDelayOfASharedRead(t *testing.T) {
 	for _, delay := range list.Delays {
 		require.Regexp(t, `^storage-\d+ did not answer`, delay.Cause)
 	}
+}
+
+// isProcessStopped reports whether SIGSTOP has reached all threads, which keep serving until then.
+func isProcessStopped(processID int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", processID)) // The pattern is valid.
+	return !slices.ContainsFunc(paths, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(status, []byte(") T "))
+	})
 }
 
 // getStallRatio returns -1 without a status.
