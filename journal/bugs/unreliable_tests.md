@@ -88,3 +88,13 @@ A delay of 1.1 s before the first pull reproduces the message, and the failed ca
 
 **Check.** In a build that writes the record every 30 ms and probes the disk every 20 ms, the earlier tests failed 39 and 40 of 40 runs. The new ones failed 0 of 150 and 0 of 40.
 That build also refuted the first fix, which filtered by path alone: the probe measures the free space of the same directory.
+
+## Three failures with seven concurrent jobs on 32 cores
+
+`.ci/run` now runs five. No cause below is proven.
+
+| Test | What it showed | Probable cause | Change |
+| --- | --- | --- | --- |
+| `TestDelaysNameTheViewerAndTheDisk/SharedRead` | No stall, although five homes were paused | `kill` returns before all threads have stopped | It waits for that, and uploads after its other wait. |
+| `TestNoForwardedRequestFailsWhenMetadataIsLost` | One 503 from an authorization | The owner answered late, and the sender has no cached read | None |
+| `TestLocalCluster` | One upload got 503 after 10 s, during a member's pause, another's power loss and a CPU shortage | Unknown | None |
