@@ -13,3 +13,5 @@
 **Cost.** While such a dub plays, Auto keeps the current variant, because adaptive switching could change the audio back.
 
 **What failed.** Nothing.
+
+**Open.** The test once got the first language back on loaded cores. By reading, a quality that is chosen before the audio switch has completed uses the previous track. The test now waits for the switch, so it no longer covers that.

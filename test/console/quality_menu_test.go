@@ -40,7 +40,9 @@ func (f *fixture) testQualityMenuKeepsAudio(t *testing.T) {
 	assert.Equal(t, "Auto,90p,180p", testbrowser.Evaluate[string](browser, "[..."+qualityMenu+".options].map(({text}) => text).join()"))
 	for audioIndex := range 2 {
 		if audioIndex > 0 {
+			testbrowser.Evaluate[bool](browser, "window.previousMenu = "+audioMenu+"; true")
 			selectOption(audioMenu, ".selectedIndex = 1")
+			browser.WaitUntil(audioMenu + " !== previousMenu && " + audioMenu + ".selectedIndex === 1") // The completed switch replaces the menu.
 		}
 		for _, height := range []string{"90", "180"} {
 			selectOption(qualityMenu, `.value = "`+height+`p"`)
