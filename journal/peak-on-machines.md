@@ -143,3 +143,11 @@ Both fixes of the first attempt held: the new cluster formed within 30 s, and th
 - When the set-up restored the disks' real service times, the controller queued 49,000 changes of replicas, and 3.6% of the assigned flash waited for its write limit.
 - Before any fault, health said for about 30 s that 2 videos lacked fragments. Moves were running, and no repair followed. The cause was not found.
 - Five trials on one machine, of any length and all with replicas in a reserved area of the disk, each counted one corrupt copy without an injected fault. The gateway's checksum caught it. The cause was not found, and the runs on many machines have no such area.
+
+## Questions for the peak without flash
+
+The brief's servers have one hard disk and 32 GB of memory. That hardware [failed on 225 and 600 servers](where-the-time-goes.md), at the slowest gateways, and has not run since gateways pass load to each other.
+`library-full-peak-memory.yaml` and `library-peak-eighth-memory.yaml` differ from the scenarios above only in that hardware. One machine carries a fiftieth of their audience, so it cannot answer these:
+
+1. At an eighth of the size: does every window pass without a refusal, with disks that are about 80% busy instead of 60%? Do the changes since v0.8.0 (start-up, markers, revocation) slow the set-up or fail a fault?
+2. At full size: does every window pass, although the busiest of 1,800 disks is further from the mean? Are [the last 13 refusals](unequal-gateways.md#the-last-13-refusals-at-full-size) gone? Their fixes have only unit tests.

@@ -112,6 +112,7 @@ func (t *trial) correctBudget(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		t.logger.Info("measured the replicas", "sample_fraction", measured.Fraction, "library_fraction", measured.LibraryFraction)
 		canCorrect := t.local != nil && correctionCount < maxBudgetCorrections
 		if measured.LibraryFraction <= budget && (measured.LibraryFraction >= minFraction || !canCorrect) {
 			if t.local == nil {
