@@ -80,7 +80,7 @@ func (t *trial) sampleCluster(ctx context.Context) {
 		total.Moves += computeIncrease(previousStatus.Moves.Completed, status.Moves.Completed)
 		total.Repairs += computeIncrease(previousStatus.Repairs.Completed, status.Repairs.Completed)
 		total.PendingCopies = status.Moves.Pending + status.Moves.Running + status.Repairs.Pending + status.Repairs.Running
-		total.StoredBytes, previousStatus = status.Storage.UsedBytes, *status
+		total.StoredBytes, total.ReplicaBytes, previousStatus = status.Storage.UsedBytes, status.Replicas.Bytes, *status
 		t.observe(func(observed *report.Cluster) { observed.Samples = append(observed.Samples, total) })
 	}
 	t.observe(func(observed *report.Cluster) {

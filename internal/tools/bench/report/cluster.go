@@ -34,6 +34,7 @@ type Sample struct {
 	Repairs        int64   `json:"repairs"`
 	PendingCopies  int     `json:"pending_copies"`
 	StoredBytes    int64   `json:"stored_bytes"`
+	ReplicaBytes   int64   `json:"replica_bytes"`
 	BackgroundRate float64 `json:"background_operations_per_second"`
 	Utilization    float64 `json:"mean_utilization"`
 	MaxQueueLength int     `json:"max_queue_length"`
