@@ -12,7 +12,7 @@
 
 - **A snapshot is kept while its version is stored,** so a rollback or undelete needs no write of the log. A ladder's snapshot has 10,800 objects, and a checkpoint is one object of limited size. The snapshot of a retained version therefore stays in the last checkpoint that had it, whose pack is kept and read on demand. Readers take the newest packs first, and stop at a checkpoint.
 - **The record in the trash names the deleted key.** A log entry before the delete would make a takedown need 12 nodes with free space. One after it would hide all keys for a moment, in which a parallel `aws s3 mv` fails.
-- **A commit over the trash either replaces the video or restores it.** With new media it may serve no remaining object. Without, each entry must follow the delete, whose record has the log's position, unless one has the content of a deleted entry. Dropping the remaining objects from the commit instead would end acknowledged keys.
+- **A commit over the trash either replaces the video or restores it.** With new media it may serve no remaining object. Without, each entry must follow the delete, whose record has the log's position, unless one has the content of a deleted entry and is [no backup](bugs/s3_copied_entry_revives_video.md). Dropping the remaining objects from the commit instead would end acknowledged keys.
 - **A staged deletion names the version and order that it saw.** An undelete or rollback leaves it without effect, unless the snapshot's commit was still in progress then.
 - **The owner of a version is the log that has its snapshot.** A field in the record would not cover the versions of v0.8.0. Each rule of each bucket maps one directory to an ID, so a write that replaces a version without keys in its own directory reads that many logs. Other writes read none.
 - **Whether a commit succeeded** is read from its intent, and after that from the version's record or removal. An adoption or purge of uncommitted files also leaves those, so the video must have had a later write too.

@@ -6,10 +6,11 @@
 
 **Cause.** The other keys are read from the version in the trash, and the delete of the entry erases that version.
 
-**Fix.** None; the bug is open. `docs/s3.md` advises a copy before the delete.
+**Fix.** If other keys remain, a gateway without a trash moves the video to the trash for 24 hours, and marks the record `AwaitsErasure`.
+The delete of the last key erases it, and so do a commit that replaces the keys and a delete through `/v1/`. A compaction completes an erasure that a crash has interrupted.
 
-**Test.** `TestKeysOutlastTheEntryWithoutTrash` in `test/s3`, an expected failure.
+**Test.** `TestKeysOutlastTheEntryWithoutTrash` in `test/s3`, which was an expected failure.
 
-**Cost.** None.
+**Cost.** After the delete of only the entry, the bytes of all versions stay for 24 hours, and an undelete is possible. The record has one more field (level 6).
 
-**What failed.** A minimum retention was rejected, because the setting promises that a delete erases. The version would have to last exactly until the delete of its last key.
+**What failed.** A plain minimum retention was rejected, because the setting promises that a delete erases.

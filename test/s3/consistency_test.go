@@ -351,15 +351,40 @@ func (h *harness) testRollbackAfterUpload(t *testing.T) {
 }
 
 func TestKeysOutlastTheEntryWithoutTrash(t *testing.T) {
-	const prefix = "vod/moved/"
-	h, objects := startHarness(t, 12, "--trash-retention=0"), buildPackage(prefix, 1)
-	h.putObjects(t, objects)
-	h.commitPrefix(t, prefix)
-	h.removeObject(t, prefix+"master.m3u8")
-	h.requireNoVideo(t, "moved")
-	if len(listObjects(t, h.endpoints[0], prefix)) == 0 {
-		t.Skip("known issue s3_move_without_trash_loses_keys: the delete of the entry erases the other keys")
+	h := startHarness(t, 12, "--trash-retention=0")
+	for id, endKeys := range map[string]func(t *testing.T, prefix string, remaining map[string][]byte){
+		"moved": func(t *testing.T, prefix string, remaining map[string][]byte) {
+			for key := range remaining {
+				requireObjects(t, h.endpoints[1], prefix, remaining)
+				h.removeObject(t, key)
+				delete(remaining, key)
+			}
+		},
+		"deleted": func(t *testing.T, prefix string, _ map[string][]byte) {
+			h.requireSuccess(t, http.MethodDelete, "/v1/videos/deleted")
+			require.Empty(t, listObjects(t, h.endpoints[1], prefix))
+		},
+		"restored": func(t *testing.T, prefix string, _ map[string][]byte) {
+			objects := buildPackage(prefix, 1)
+			require.NoError(t, putObject(t, h.endpoints[0], prefix+"master.m3u8", objects[prefix+"master.m3u8"]))
+			h.commitPrefix(t, prefix)
+			requireObjects(t, h.endpoints[1], prefix, objects)
+		},
+	} {
+		t.Run(id, func(t *testing.T) {
+			t.Parallel()
+			prefix := "vod/" + id + "/"
+			objects := buildPackage(prefix, 1)
+			h.putObjects(t, objects)
+			deleted := h.commitPrefix(t, prefix)
+			h.removeObject(t, prefix+"master.m3u8")
+			h.requireNoVideo(t, id)
+			delete(objects, prefix+"master.m3u8")
+			requireObjects(t, h.endpoints[0], prefix, objects)
+			endKeys(t, prefix, objects)
+			status, trash := sendRequest(t, http.MethodGet, h.Gateways[0]+"/v1/trash?id="+id, h.Token, nil)
+			require.Equal(t, http.StatusOK, status)
+			require.NotContains(t, trash, deleted.Version, "the version has outlasted its keys")
+		})
 	}
-	delete(objects, prefix+"master.m3u8")
-	requireObjects(t, h.endpoints[0], prefix, objects)
 }

@@ -63,6 +63,7 @@ func (h *harness) testRepublication(t *testing.T) {
 		{"SameEntry", both, nil, objectSet{playlist: both[playlist]}, playlist, ""},
 		{"ChangedEntry", hlsPackage, nil, objectSet{playlist: both[playlist] + "# changed\n"}, playlist, ""},
 		{"RenamedEntry", both, objectSet{"film.m3u8": both[playlist]}, nil, playlist, ""},
+		{"CopiedEntry", hlsPackage, objectSet{"backup.m3u8": hlsPackage[playlist]}, objectSet{"poster.jpg": "poster"}, playlist, "backup.m3u8"},
 		{"SamePart", title, nil, objectSet{"film.mp4": clip}, "film.mp4", ""},
 		{"NewPackage", withSource, nil, buildRendition(playlist, "new.ts"), playlist, ""},
 		{"EarlierNewPackage", hlsPackage, buildRendition("film.m3u8", "new.ts"), nil, playlist, ""},

@@ -127,4 +127,6 @@ type ObjectDelete struct {
 	PreviousOrder uint64 `cbor:"2,keyasint,omitempty"`
 	// LogPosition is that of the last write of the key's directory before the delete.
 	LogPosition int64 `cbor:"3,keyasint,omitempty"`
+	// AwaitsErasure means that the gateway has no trash, so the version is stored only for its other keys.
+	AwaitsErasure bool `cbor:"4,keyasint,omitempty"`
 }

@@ -96,7 +96,7 @@ func (s *Store) commit(ctx context.Context, bucket string, request api.CommitReq
 		return nil, false, err
 	}
 	err = s.runCommit(ctx, d, func() error {
-		plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planPrefixCommit(d, request, baseline) })
+		plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planPrefixCommit(d, request, baseline, s.getTime()) })
 		if err != nil {
 			return err
 		} else if plan.refusal != nil {

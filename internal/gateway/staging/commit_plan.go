@@ -48,7 +48,7 @@ func (v *view) planFileCommit(d directory, object *Object) *commitPlan {
 	return plan
 }
 
-func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline commitBaseline) *commitPlan {
+func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline commitBaseline, now time.Time) *commitPlan {
 	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: v.listObjects(), Entry: v.selectEntry(d, request.Entry)})
 	plan.upload.EntryPath, plan.upload.PublicPatterns, plan.upload.KeepsPublicPatterns = plan.next.Entry, request.Public, len(request.Public) == 0
 	changes, losses := v.listChanges(), v.listLostWrites()
@@ -68,7 +68,7 @@ func (v *view) planPrefixCommit(d directory, request api.CommitRequest, baseline
 	case v.isTrashed() && !hasChanges:
 		plan.refusal = api.NewProblem(http.StatusNotFound, "bucket %q has no new object under %q, whose video is in the trash: undelete it, or write its entry again", d.bucket, d.root)
 	case v.isTrashed():
-		plan.trashedVideo = &trashedVideo{v.committed, position(v.Trashed.Deletion.Actor.ObjectDelete.LogPosition)}
+		plan.trashedVideo = v.newTrashedVideo(path.Join(d.root, request.Entry), now)
 	case v.isCurrent && !hasChanges && plan.next.Entry == v.committed.Entry:
 		plan.unchanged = v.Current
 	}

@@ -59,6 +59,7 @@ type compaction struct {
 	visibleVersion      video.Version
 	isEmpty, hasChanges bool
 	interruptedDeletion *deletion
+	dueErasureOrder     uint64
 }
 
 func (c *compaction) needsPack(version video.Version, packPosition position) bool {
@@ -78,7 +79,7 @@ func (c *compaction) applyOperation(kind operationKind, version video.Version) {
 func (v *view) planCompaction() *compaction {
 	planned := &compaction{checkpoint: v.clone(), isReferenced: map[video.Version]bool{}, visibleVersion: v.committed.Version}
 	planned.checkpoint.unloadArchives()
-	planned.interruptedDeletion = v.findInterruptedDeletion()
+	planned.interruptedDeletion, planned.dueErasureOrder = v.findInterruptedDeletion(), v.getDueErasureOrder()
 	if !v.committed.IsReleased && (v.isCurrent || v.isTrashed()) {
 		planned.applyOperation(releaseSnapshot, v.committed.Version)
 	}
@@ -150,6 +151,8 @@ func (s *Store) compact(ctx context.Context, d directory) error {
 	if err != nil {
 		return err
 	} else if err := s.completeDeletion(ctx, d, planned.interruptedDeletion); err != nil {
+		return err
+	} else if err := s.completeErasure(ctx, d, planned.dueErasureOrder); err != nil {
 		return err
 	}
 	records, erased, err := s.listPacks(ctx, id)

@@ -98,6 +98,10 @@ type deletion struct {
 	affectsVideo, deletesVideo bool
 	precondition               video.Precondition
 	objectDelete               video.ObjectDelete
+	// leavesObjects means that the deleted video has objects of other keys.
+	leavesObjects bool
+	// dueErasureOrder is the result of getDueErasureOrder.
+	dueErasureOrder uint64
 	// missedKeys are absent, while the video plays foreignVersion.
 	missedKeys     []string
 	foreignVersion video.Version
@@ -129,16 +133,42 @@ func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned 
 		if !isVisible && candidate.IsReleased || entryIndex < 0 && !v.lacksContent(candidate, isListed) {
 			continue
 		} else if isVisible {
-			planned.addVideoDelete(v, keys[max(0, entryIndex)])
+			planned.addVideoDelete(v, keys[max(0, entryIndex)], isListed)
 		} else if !d.isSingleFile() {
 			planned.pendingCommits = append(planned.pendingCommits, video.Reference{ID: d.videoID, Version: candidate.Version})
 		}
 	}
+	planned.dueErasureOrder = v.getDueErasureOrder()
 	return planned
 }
 
-func (d *deletion) addVideoDelete(v *view, key string) {
-	d.deletesVideo, d.precondition = true, v.getPrecondition()
+// hasCommittedObject reports whether an object of the visible snapshot exists, apart from those of the excluded keys.
+func (v *view) hasCommittedObject(isExcluded map[string]bool) bool {
+	return v.hasObject(func(object *Object) bool { return v.findCommitted(object.Key) == object }, isExcluded)
+}
+
+// getDueErasureOrder returns the order of the last delete if its version awaits its erasure and has no key left, and otherwise 0.
+func (v *view) getDueErasureOrder() uint64 {
+	if v.Trashed == nil || !v.Trashed.Deletion.Actor.ObjectDelete.AwaitsErasure || v.findSnapshot(v.Trashed.Version) < 0 {
+		return 0
+	} else if v.isTrashed() && v.hasCommittedObject(nil) {
+		return 0
+	}
+	return v.DeletionOrder
+}
+
+// completeErasure takes the result of getDueErasureOrder.
+func (s *Store) completeErasure(ctx context.Context, d directory, order uint64) error {
+	if order == 0 {
+		return nil
+	} else if err := s.Videos.Catalog.CompleteErasure(ctx, d.videoID, order); !errors.Is(err, catalog.ErrStandby) {
+		return err
+	}
+	return nil
+}
+
+func (d *deletion) addVideoDelete(v *view, key string, isDeleted map[string]bool) {
+	d.deletesVideo, d.precondition, d.leavesObjects = true, v.getPrecondition(), v.hasCommittedObject(isDeleted)
 	d.objectDelete = video.ObjectDelete{Key: key, PreviousOrder: v.DeletionOrder, LogPosition: int64(v.Position)}
 }
 
@@ -151,7 +181,7 @@ func (v *view) findInterruptedDeletion() *deletion {
 	for key, staged := range v.Staged {
 		if staged.IsDeleted && staged.VideoOrder >= v.GetLastOrder() {
 			planned := &deletion{}
-			planned.addVideoDelete(v, key)
+			planned.addVideoDelete(v, key, nil)
 			return planned
 		}
 	}
@@ -193,12 +223,15 @@ func (s *Store) deleteKeys(ctx context.Context, d directory, plan func() (deleti
 	}
 	if err == nil && planned.deletesVideo {
 		return s.deleteVideo(ctx, d, &planned)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.completeErasure(ctx, d, planned.dueErasureOrder)
 }
 
 func (s *Store) deleteVideo(ctx context.Context, d directory, planned *deletion) error {
 	if s.keepsHistory() && !d.isSingleFile() {
+		planned.objectDelete.AwaitsErasure = planned.leavesObjects && s.Videos.Catalog.GetTrashRetention() == 0
 		ctx = catalog.WithObjectDelete(ctx, planned.objectDelete)
 	}
 	return s.Videos.DeleteVideo(ctx, d.videoID, planned.precondition)

@@ -3,10 +3,14 @@ package staging
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
 )
+
+// maxRenameDuration bounds the time from the write of an entry's new name to the commit.
+const maxRenameDuration = 10 * time.Minute
 
 // trashedVideo is a video that was deleted through a key, and whose other objects remain.
 type trashedVideo struct {
@@ -14,6 +18,20 @@ type trashedVideo struct {
 	trashed *snapshot
 	// position is that of the last pack before the delete.
 	position position
+	// isNewName has the changed keys that may be the new name of an entry. Any other copy of one may be a backup.
+	isNewName map[string]bool
+}
+
+// newTrashedVideo takes the key of the entry that the commit names, or the directory's root.
+func (v *view) newTrashedVideo(requestedKey string, now time.Time) *trashedVideo {
+	t := &trashedVideo{v.committed, position(v.Trashed.Deletion.Actor.ObjectDelete.LogPosition), map[string]bool{}}
+	changes := v.listChanges()
+	hasLaterWrite := slices.ContainsFunc(changes, func(change *Object) bool { return change.Position > t.position })
+	for _, change := range changes {
+		isRecent := !hasLaterWrite && now.Sub(change.ModifiedAt) < maxRenameDuration
+		t.isNewName[change.Key] = t.trashed.findObject(change.Key) == nil && (isRecent || change.Key == requestedKey)
+	}
+	return t
 }
 
 // listServedObjects returns the objects that the entries of stored reference, or the parts of a title.
@@ -60,7 +78,7 @@ func (t *trashedVideo) findRevivedObject(served []*Object, entryKeys []string) *
 	}
 	// A rename writes the new key before it deletes the old one.
 	isDeliberate := func(object *Object) bool {
-		return object.Position > t.position || isTrashedEntryContent[object.ETag] && t.trashed.findObject(object.Key) == nil
+		return object.Position > t.position || isTrashedEntryContent[object.ETag] && t.isNewName[object.Key]
 	}
 	var remainingObjects, earlierEntries []*Object
 	var hasNewMedia, restoresEntry bool

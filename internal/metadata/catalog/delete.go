@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -28,7 +29,11 @@ func (c *Catalog) GetTrashRetention() time.Duration { return c.trashRetention }
 // DeleteVideoIf takes all versions down, and then removes the premiere and, without a trash, the retained versions.
 // It returns ErrNotFound if there is no current version, after it has finished an interrupted delete.
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
-	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{TrashRetention: c.trashRetention}}).runDelete)
+	action := videostate.Delete{TrashRetention: c.trashRetention}
+	if getActor(ctx).ObjectDelete.AwaitsErasure {
+		action.TrashRetention = remainingKeyRetention
+	}
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: action}).runDelete)
 }
 
 // SalvageErasure is DeleteVideoIf for an erasure that retired nodes have recorded at order. It keeps
@@ -117,7 +122,9 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 		}
 		action.IsStateOutdated, action.Order = true, schema.EncodeTime(d.Now().Add(takedownOrderMargin))
 	}
-	if !action.MayLackVersions && state.Current == nil {
+	if action.TrashRetention == 0 && slices.ContainsFunc(state.Retained, awaitsErasure) { // This delete ends the remaining keys, so it erases.
+		action.MayLackVersions = true
+	} else if !action.MayLackVersions && state.Current == nil {
 		if action.MayLackVersions, err = d.getShard(d.id).isMirrored(ctx); err != nil {
 			return nil, err
 		}

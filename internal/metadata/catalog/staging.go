@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,6 +13,9 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 )
+
+// remainingKeyRetention bounds how long a version awaits its erasure. It far exceeds the move of a prefix.
+const remainingKeyRetention = 24 * time.Hour
 
 // ListStagingIDs is ListVideos for a prefix that starts with video.StagingPrefix.
 func (c *Catalog) ListStagingIDs(ctx context.Context, after, prefix string, limit int) ([]*video.Placement, error) {
@@ -98,6 +102,23 @@ func WithObjectDelete(ctx context.Context, objectDelete video.ObjectDelete) cont
 	actor := getActor(ctx)
 	actor.ObjectDelete = objectDelete
 	return WithActor(ctx, actor)
+}
+
+func awaitsErasure(record *video.Record) bool {
+	return record.Deletion.Actor.ObjectDelete.AwaitsErasure
+}
+
+// CompleteErasure is EraseTrash, but changes nothing if id has been deleted after deletionOrder.
+func (c *Catalog) CompleteErasure(ctx context.Context, id string, deletionOrder uint64) error {
+	purge := &Purge{IsErasure: true}
+	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
+		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) {
+			if state.GetLastOrder() > deletionOrder {
+				return nil, nil
+			}
+			return state.selectRetained(purge.isSelected), nil
+		})
+	})
 }
 
 // WasCommitted reports whether an upload with the video.Precondition.IfOrderBelow of orderLimit has been committed. Its write may be pending.
