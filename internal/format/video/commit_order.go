@@ -16,10 +16,15 @@ func (r *Record) GetCommitOrder() uint64 {
 // be nil. It is idempotent.
 func (r *Record) OrderAfter(replaced *Record, now time.Time) {
 	if replaced != nil && r.GetCommitOrder() < replaced.GetCommitOrder()+commitOrderStep {
-		r.Generation = max(replaced.GetCommitOrder()+commitOrderStep, uint64(now.UnixNano()))
+		r.Generation = GetNextCommitOrder(replaced.GetCommitOrder(), now)
 	} else if r.Generation < r.GetCommitOrder() {
 		r.Generation = max(r.GetCommitOrder(), uint64(now.UnixNano()))
 	}
+}
+
+// GetNextCommitOrder returns the order of a commit at now that follows one with order.
+func GetNextCommitOrder(order uint64, now time.Time) uint64 {
+	return max(order+commitOrderStep, uint64(now.UnixNano()))
 }
 
 // GetMaxPredecessorOrder returns the highest commit order that a version replaced by r can have had.

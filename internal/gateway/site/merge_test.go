@@ -246,6 +246,27 @@ func TestFailbackKeepsARepeatedTakedownOfTheFormerPrimary(t *testing.T) {
 	}
 }
 
+func TestFailbackKeepsARepeatedWithdrawalOfADeletedVideo(t *testing.T) {
+	for name, history := range map[string]string{
+		"withdrawn by the mirror": "upload, mirror, upload, expire, mirror-settings, delete, mirror, undelete, promote, former upload, promoted withdraw",
+		"on the new primary":      "upload, mirror, withdraw, delete, mirror, promote, former undelete, former release, promoted withdraw",
+		"on the former primary":   "upload, mirror, withdraw, delete, mirror, promote, promoted undelete, promoted release, former withdraw",
+		"after a failback":        "upload, mirror, withdraw, delete, mirror, promote, failback, promote, promoted undelete, promoted release, former withdraw",
+	} {
+		for _, skew := range []time.Duration{0, 3 * time.Hour, -3 * time.Hour} {
+			t.Run(fmt.Sprint(name, " ", skew), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := newSimulation(t, 0, videoIDs[:1])
+					defer s.stop()
+					s.setClockSkew(skew)
+					s.runHistory(history + ", failback")
+					require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "IsWithdrawn:true")
+				})
+			})
+		}
+	}
+}
+
 func TestFailbackDestroysNoVersionToWhichThePrimaryHasRolledBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation(t, 0, videoIDs[:1])

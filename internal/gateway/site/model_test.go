@@ -25,7 +25,10 @@ import (
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-var scheduleCount = flag.Int("schedules", 6, "the number of seeded schedules")
+var (
+	scheduleCount = flag.Int("schedules", 6, "the number of seeded schedules")
+	logsTraces    = flag.Bool("traces", false, "log the steps of passing schedules too")
+)
 
 var (
 	videoIDs  = []string{"a", "b", "c", "d", "e", "f"}
@@ -339,7 +342,7 @@ func newSimulation(t *testing.T, seed uint64, ids []string) *simulation {
 
 func (s *simulation) stop() {
 	s.stopMirrors()
-	if s.mirrors.Wait(); s.Failed() {
+	if s.mirrors.Wait(); s.Failed() || *logsTraces {
 		s.Log(strings.Join(s.trace, "\n"))
 	}
 }

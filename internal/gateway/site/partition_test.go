@@ -231,7 +231,7 @@ func (p *partition) checkTakedowns(id string) {
 				}
 			}
 		}
-		if current := p.currents[writer][id]; current != nil && (current.FirstCreatedAt.Equal(merged.FirstCreatedAt) || current.Version.IsSibling(merged.Version)) {
+		if current := p.currents[writer][id]; current == nil || current.FirstCreatedAt.Equal(merged.FirstCreatedAt) || current.Version.IsSibling(merged.Version) {
 			require.False(p, isInForce(writes[id], "withdraw", "release", "delete"), "the merge has undone the withdrawal of video %s on %s", id, writer.clusterID)
 		}
 	}

@@ -52,7 +52,13 @@ func (c *Catalog) prepareTrashAvailability(ctx context.Context, id string, edit 
 	} else if state.Current != nil {
 		return nil, errUndeleted
 	}
-	next, err := state.prepareCommand(c.newCommand(ctx, videostate.Restrict{Restrictions: restrictions}, video.Precondition{}))
+	action := videostate.Restrict{Restrictions: restrictions}
+	if edited.Equal(previous) {
+		if action.IsForced, err = c.getShard(id).isMirrored(ctx); err != nil {
+			return nil, err
+		}
+	}
+	next, err := state.prepareCommand(c.newCommand(ctx, action, video.Precondition{}))
 	return next.change, err
 }
 

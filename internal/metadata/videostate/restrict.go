@@ -18,6 +18,8 @@ type Restrict struct {
 	Restrictions
 	// RetainFor is the retention in the trash.
 	RetainFor time.Duration
+	// IsForced records a change of the availability in the last entry of the trash even if that is unchanged.
+	IsForced bool
 }
 
 func (a Restrict) apply(t *transition) error {
@@ -46,21 +48,24 @@ func (a Restrict) restrictTrash(t *transition) {
 	if t.Current != nil {
 		return
 	}
-	for _, entry := range t.ListTrashEntries(t.Now) {
-		restricted := *entry
+	for index, entry := range t.ListTrashEntries(t.Now) {
+		restricted, isForced := *entry, a.IsForced && index == 0
 		restricted.Availability, restricted.Deletion = a.restrictAvailability(entry), entry.Deletion.AddDeletes(a.Deletion)
-		if restricted.Lifecycle == entry.Lifecycle {
+		if restricted.Lifecycle == entry.Lifecycle && !isForced {
 			continue
 		}
 		restricted.Generation++
 		restricted.Deletion.ChangeOrder = max(entry.Deletion.ChangeOrder+1, schema.EncodeTime(t.Now))
+		if isForced { // The order alone shows the write, and the previous one may be from a clock that is ahead.
+			restricted.Deletion.ChangeOrder = video.GetNextCommitOrder(max(entry.Deletion.ChangeOrder, t.GetLastOrder()), t.Now)
+		}
 		t.replaceRetained(restricted.Version, &restricted)
 		if t.Markers = append(t.Markers, NewRecordMarker(&restricted)); len(t.Markers) == MaxRecordsPerStep {
 			return
 		} else if len(t.Changes) > 0 {
 			continue
 		}
-		if t.Homes = restricted.Homes[:]; restricted.Availability != entry.Availability {
+		if t.Homes = restricted.Homes[:]; restricted.Availability != entry.Availability || isForced {
 			t.logChange(OperationAvailability, &restricted)
 		} else {
 			t.logChange(OperationDelete, &restricted)
