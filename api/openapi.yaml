@@ -1080,7 +1080,7 @@ components:
     IfEntry: {name: if_entry, in: query, description: Erase only if the trash lists exactly these versions of the ID., schema: {type: array, items: {type: string}}}
     IfNotDeleted: {name: If-Not-Deleted, in: header, description: Do not create a video whose ID was deleted in the last 90 days., schema: {type: string, enum: ["true"]}}
     IfPublicRevision: {name: If-Public-Revision, in: header, description: Replace only a version whose public files have this revision. Send it with If-Match., schema: {type: string}}
-    ReprDigest: {name: Repr-Digest, in: header, description: "sha-256=:BASE64: of the whole file. Other bytes get 422 and are not stored.", schema: {type: string}}
+    ReprDigest: {name: Repr-Digest, in: header, description: "sha-256=:BASE64: of the whole file. Other bytes get 422 and are not stored. In a video's PUT, the value suffix means that the 32 bytes of the SHA-256 end the body.", schema: {type: string}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     TusResumable: {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
 

@@ -5,6 +5,8 @@ import "encoding/base64"
 const (
 	// DigestHeader (RFC 9530) has the digest of a whole upload, which the gateway checks before the commit.
 	DigestHeader = "Repr-Digest"
+	// DigestSuffix as the DigestHeader of a video's PUT means that the last 32 bytes of the body are the SHA-256 of the others.
+	DigestSuffix = "suffix"
 	// IfNotDeletedHeader with the value true refuses an upload that would create a deleted video again.
 	IfNotDeletedHeader = "If-Not-Deleted"
 	// IfPublicRevisionHeader refuses an upload that would replace a version with another PublicFiles.Revision.

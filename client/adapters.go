@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -35,7 +36,8 @@ type singleUseReader struct {
 	used   atomic.Bool
 	// sum receives the SHA-256 of source before Read returns its end.
 	sum chan []byte
-	// trailer gets the digest at the same time, unless it has been cleared.
+	// suffix gets the digest at the same time, and so does trailer unless it has been cleared.
+	suffix  bytes.Buffer
 	trailer http.Header
 }
 
@@ -47,6 +49,7 @@ func (r *singleUseReader) Read(buffer []byte) (int, error) {
 			if len(r.trailer) > 0 {
 				r.trailer.Set(api.DigestHeader, api.FormatDigest(state.Sum(nil)))
 			}
+			r.suffix.Write(state.Sum(nil))
 			r.sum <- state.Sum(nil)
 			r.input.CloseWithError(err)
 		}()

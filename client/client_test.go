@@ -58,8 +58,17 @@ func serveSource(version string, data []byte) http.HandlerFunc {
 }
 
 func storeUpload(writer http.ResponseWriter, request *http.Request) {
-	data, _ := io.ReadAll(request.Body)
+	data, _ := readUpload(request)
 	_ = json.NewEncoder(writer).Encode(describeBytes(data))
+}
+
+// readUpload returns a nil digestSuffix for a body without one.
+func readUpload(request *http.Request) (data, digestSuffix []byte) {
+	data, _ = io.ReadAll(request.Body)
+	if size := len(data) - sha256.Size; size >= 0 && request.Header.Get(api.DigestHeader) == api.DigestSuffix {
+		return data[:size], data[size:]
+	}
+	return data, nil
 }
 
 func failAfterBody(writer http.ResponseWriter, request *http.Request) {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,10 @@ import (
 
 func TestUploadStreamSendsNoTrailerOverHTTP2(t *testing.T) {
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(api.DigestHeader) == api.DigestSuffix { // as a gateway of v0.8.0 does
+			api.NewProblem(http.StatusBadRequest, "the digest is %q", api.DigestSuffix).Write(writer)
+			return
+		}
 		content, _ := io.ReadAll(request.Body)
 		declaredDigest := request.Trailer.Get(api.DigestHeader)
 		if request.ProtoMajor == 2 && declaredDigest != "" {
@@ -29,11 +34,13 @@ func TestUploadStreamSendsNoTrailerOverHTTP2(t *testing.T) {
 	proxy.EnableHTTP2, proxy.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 	proxy.StartTLS()
 	defer proxy.Close()
+	proxy.Client().Transport.(*http.Transport).ExpectContinueTimeout = time.Minute
 	for _, custom := range []*http.Client{nil, proxy.Client()} {
 		uploader, err := New(Config{Gateways: []string{proxy.URL}, HTTPClient: custom})
 		require.NoError(t, err)
 		if custom == nil {
 			for _, created := range []*http.Client{uploader.config.HTTPClient, uploader.trailerClient} {
+				created.Transport.(*http.Transport).ExpectContinueTimeout = time.Minute
 				created.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: proxy.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}
 			}
 		}

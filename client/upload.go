@@ -46,7 +46,7 @@ func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size
 	ctx = ensureIdempotencyKey(ctx)
 	record, err := sendAndCompare(ctx, source, size, func(declaredDigest string, record *api.Video) error {
 		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-			return c.putVideo(ctx, gateway, id, request{header: http.Header{api.DigestHeader: {declaredDigest}}, body: io.NewSectionReader(source, 0, size), size: size}, options, record)
+			return c.putVideo(ctx, gateway, id, request{header: http.Header{api.DigestHeader: {declaredDigest}}, body: io.NewSectionReader(source, 0, size), size: size}, nil, options, record)
 		})
 	})
 	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
@@ -103,7 +103,11 @@ func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, 
 	defer context.AfterFunc(ctx, func() { tracked.input.CloseWithError(context.Cause(ctx)) })()
 	var record api.Video
 	err := c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-		err := c.putVideo(ctx, gateway, id, request{header: http.Header{}, trailer: tracked.trailer, body: tracked, size: -1}, options, &record)
+		// A proxy may drop a trailer, but a gateway of v0.8.0 refuses the suffix.
+		err := c.putVideo(ctx, gateway, id, request{header: http.Header{}, body: tracked, size: -1, needsOwnConnection: true}, &tracked.suffix, options, &record)
+		if HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), strconv.Quote(api.DigestSuffix)) && !tracked.used.Load() {
+			err = c.putVideo(ctx, gateway, id, request{header: http.Header{}, trailer: tracked.trailer, body: tracked, size: -1}, nil, options, &record)
+		}
 		var transient *transientError
 		if tracked.used.Load() && errors.As(err, &transient) {
 			return transient.error
@@ -121,7 +125,8 @@ func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, 
 	}
 }
 
-func (c *Client) putVideo(ctx context.Context, gateway, id string, call request, options UploadOptions, record *api.Video) error {
+// putVideo sends digestSuffix, unless that is nil, after the body of call.
+func (c *Client) putVideo(ctx context.Context, gateway, id string, call request, digestSuffix io.Reader, options UploadOptions, record *api.Video) error {
 	path, err := formatVideoPath(id, "")
 	if err != nil {
 		return err
@@ -139,8 +144,12 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, call request,
 	if options.SegmentBytes != 0 {
 		query.Set("segment_bytes", strconv.Itoa(options.SegmentBytes))
 	}
-	call.method, call.path, call.slowResponse = http.MethodPut, strings.TrimSuffix(path+"?"+query.Encode(), "?"), true
 	call.body = io.TeeReader(call.body, &progressWriter{onProgress: options.OnProgress})
+	if digestSuffix != nil {
+		call.header.Set(api.DigestHeader, api.DigestSuffix)
+		call.body = io.MultiReader(call.body, digestSuffix)
+	}
+	call.method, call.path, call.slowResponse = http.MethodPut, strings.TrimSuffix(path+"?"+query.Encode(), "?"), true
 	maps.Copy(call.header, options.Precondition.formatHeader())
 	return c.sendAndDecode(ctx, gateway, call, record)
 }

@@ -2,10 +2,8 @@ package client_test
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
-	"io"
 	"net/http"
 	"regexp"
 	"sync/atomic"
@@ -22,8 +20,10 @@ func TestEveryUploadDeclaresItsDigest(t *testing.T) {
 	data := generateBytes(1000)
 	sum := sha256.Sum256(data)
 	uploader := startClient(t, client.Config{}, func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		declared := cmp.Or(request.Header.Get(api.DigestHeader), request.Trailer.Get(api.DigestHeader))
+		declared := request.Header.Get(api.DigestHeader)
+		if _, suffix := readUpload(request); suffix != nil {
+			declared = api.FormatDigest(suffix)
+		}
 		if match := regexp.MustCompile(`repr_digest ([^,]+)`).FindStringSubmatch(request.Header.Get("Upload-Metadata")); match != nil {
 			decoded, _ := base64.StdEncoding.DecodeString(match[1])
 			declared = string(decoded)

@@ -38,3 +38,6 @@ A retry after a lost response sends the last byte again although the file has ch
 **Test** `TestAccess/GrowingFile`, which now expects the failure.
 
 **Cost** A file that is only touched during its upload fails the command too.
+
+**Open** `TestAccess/GrowingFile/grown-file` is the expected failure. A safe rollback needs a confirmation that writes the record, which would turn each skip of an import into a commit.
+Refusing a file that another process has open for writing would refuse the temporary files of many scripts. Neither was built.

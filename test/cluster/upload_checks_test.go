@@ -6,7 +6,9 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,6 +60,11 @@ func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 		"subtitles": {[]byte("WEBVTT\n"), put("/tracks/de.vtt", api.DigestHeader)},
 		"rendition": {append(bytes.Clone(media.GenerateDemo()), "\x00\x00\x00\x08free"...), put("/tracks/main.mp4", api.DigestHeader)},
 		"trailer":   {generateContent(6, 1000), h.putWithTrailer},
+		"suffix": {generateContent(9, 1000), func(t *testing.T, id string, content []byte, digest string) response {
+			sum, err := base64.StdEncoding.DecodeString(strings.TrimSuffix(digest[strings.Index(digest, "sha-256=:")+len("sha-256=:"):], ":"))
+			require.NoError(t, err)
+			return h.send(t, http.MethodPut, "/v1/videos/"+id+"?segment_bytes=10000", slices.Concat(content, sum), api.DigestHeader, api.DigestSuffix)
+		}},
 		"creation": {generateContent(3, 1000), func(t *testing.T, id string, content []byte, digest string) response {
 			return h.sendResumable(t, id, content, []string{api.DigestHeader, digest}, nil)
 		}},

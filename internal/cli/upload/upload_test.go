@@ -43,6 +43,9 @@ func captureUpload(t *testing.T, command *Command) (body []byte, patterns []stri
 		}
 		content, err := io.ReadAll(request.Body)
 		assert.NoError(t, err)
+		if request.Header.Get(api.DigestHeader) == api.DigestSuffix {
+			content = content[:len(content)-sha256.Size]
+		}
 		body, patterns = content, request.URL.Query()["public"]
 		assert.NoError(t, json.NewEncoder(writer).Encode(api.Video{SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}))
 	}))

@@ -93,7 +93,7 @@ func refuseUndeclaredInput(writer http.ResponseWriter, request *http.Request, pa
 	if pattern == tus.BasePath && !tus.IsTermination(request) {
 		input = declaredInput{headers: tusHeaders, hasBody: true}
 	}
-	if err := cmp.Or(input.checkQuery(request.URL.RawQuery), input.checkHeaders(request)); err != nil {
+	if err := cmp.Or(input.checkQuery(request.URL.RawQuery), input.checkHeaders(request), input.checkTrailers(request, pattern)); err != nil {
 		return err
 	}
 	if input.hasBody || request.ContentLength == 0 {
@@ -114,7 +114,7 @@ func (d declaredInput) checkHeaders(request *http.Request) error {
 		request.Header.Del("If-Unmodified-Since")
 	}
 	for name, values := range request.Header {
-		isRestricting := slices.ContainsFunc(restrictingPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		isRestricting := isRestrictingField(name)
 		isDeclared := slices.Contains(d.headers, name) || name == "Content-Digest" && slices.Contains(d.headers, api.DigestHeader)
 		switch {
 		case isRestricting && !isDeclared:
@@ -123,6 +123,22 @@ func (d declaredInput) checkHeaders(request *http.Request) error {
 			return api.NewProblem(http.StatusBadRequest, "the header %s is empty", name)
 		case len(values) > 1 && slices.Contains(singleValueHeaders, name):
 			return api.NewProblem(http.StatusBadRequest, "the request has %d values of %s, expected one", len(values), name)
+		}
+	}
+	return nil
+}
+
+func isRestrictingField(name string) bool {
+	return slices.ContainsFunc(restrictingPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// checkTrailers refuses the announced ones that parseBodyDigest does not read.
+func (d declaredInput) checkTrailers(request *http.Request, pattern string) error {
+	readsDigest := pattern != tus.BasePath && slices.Contains(d.headers, api.DigestHeader) && request.ContentLength < 0
+	for _, name := range listAnnouncedTrailers(request.Header, request.Trailer) {
+		isApplied := request.Header[name] != nil || readsDigest && slices.Contains(digestFields, name)
+		if isWriteMethod(request.Method) && isRestrictingField(name) && !isApplied {
+			return api.NewProblem(http.StatusBadRequest, "the trailer %.80s is not supported here, or a proxy has dropped it: only the digest of a PUT without Content-Length may be a trailer", name)
 		}
 	}
 	return nil

@@ -49,7 +49,7 @@ func (s *Server) newAPIMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]httpio.HandlerFunc{
 		"GET /v1/videos":                  s.listVideos,
-		"PUT /v1/videos/{id}":             s.writeVideoOnce(http.StatusCreated, withPrecondition(s.putVideo)),
+		"PUT /v1/videos/{id}":             withDigestSuffix(s.writeVideoOnce(http.StatusCreated, withPrecondition(s.putVideo))),
 		"GET /v1/videos/{id}":             withVideoID(s.getVideo),
 		"DELETE /v1/videos/{id}":          s.writeVideoOnce(http.StatusNoContent, withPrecondition(s.deleteVideo)),
 		"GET /v1/videos/{id}/link":        repeatAfterRemoval(withVideoID(s.getLink)),

@@ -69,20 +69,9 @@ func (s *Server) receiveBody(writer http.ResponseWriter, request *http.Request, 
 	})
 }
 
-// parseBodyDigest includes the trailer of a body without a length, so it must not run while such a body is being read.
-func parseBodyDigest(request *http.Request) (ingest.ExpectedDigest, *api.Problem) {
-	var values []string
-	for _, name := range []string{api.DigestHeader, "Content-Digest"} {
-		if values = append(values, request.Header[name]...); request.ContentLength < 0 {
-			values = append(values, request.Trailer[name]...)
-		}
-	}
-	return ingest.ParseDigest(values...)
-}
-
 // receiveUnverifiedBody leaves the check of the digest to store, which may start before the body has ended.
 func (s *Server) receiveUnverifiedBody(writer http.ResponseWriter, request *http.Request, store func(io.ReaderAt, int64, ingest.ExpectedDigest) (*api.Video, error)) (*api.Video, error) {
-	if _, problem := parseBodyDigest(request); problem != nil {
+	if _, problem := ingest.ParseDigest(listDigests(request.Header)...); problem != nil {
 		return nil, problem
 	}
 	receive := s.receiveToFile

@@ -13,7 +13,6 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,13 +168,5 @@ func TestStalledBodyGetsRequestTimeout(t *testing.T) {
 		response, err := io.ReadAll(connection)
 		require.NoError(t, err)
 		require.Contains(t, string(response), "HTTP/1.1 408")
-	}
-}
-
-func TestAnnouncedDigestTrailerIsRequired(t *testing.T) {
-	buffered := httptest.NewRequest(http.MethodPut, "/v1/videos/pilot", strings.NewReader("bytes"))
-	buffered.Header.Set("Trailer", api.DigestHeader) // A proxy has dropped the trailer itself.
-	if _, problem := parseBodyDigest(buffered); problem == nil {
-		t.Skip("known issue digest_is_dropped_or_ignored: the upload is stored without its digest")
 	}
 }
