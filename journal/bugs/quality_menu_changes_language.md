@@ -14,4 +14,16 @@
 
 **What failed.** Nothing.
 
-**Open.** The test once got the first language back on loaded cores. By reading, a quality that is chosen before the audio switch has completed uses the previous track. The test now waits for the switch, so it no longer covers that.
+## The first language returned after a switch to the dub
+
+**Symptom.** `TestConsole/QualityMenu` failed intermittently: in 2 of 40 runs with random delays of the responses.
+
+**Cause.** The switch to another codec recreates the buffers. If the position had changed by 0.1 s since the last `timeupdate`, hls.js then began to load again, from its `startLevel`:
+the first variant that the viewer had selected, with the first language. That happened in 20 of the 40 runs. It returned to the dub after 100 ms,
+unless a quality was selected in between, or the two codecs caused an append error.
+
+**Fix.** The selection of the dub also sets `startLevel`. In 32 runs with the same delays, the first language was never loaded again.
+
+**Test.** The end of `TestConsole/QualityMenu` seeks with the switch, and selects a quality when the new buffers open. It failed in 2 of 2 runs without the fix.
+
+**What failed.** Wrong guess: that `hls.audioTrack` lags behind the selection. It changes synchronously.

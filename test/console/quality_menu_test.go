@@ -40,9 +40,7 @@ func (f *fixture) testQualityMenuKeepsAudio(t *testing.T) {
 	assert.Equal(t, "Auto,90p,180p", testbrowser.Evaluate[string](browser, "[..."+qualityMenu+".options].map(({text}) => text).join()"))
 	for audioIndex := range 2 {
 		if audioIndex > 0 {
-			testbrowser.Evaluate[bool](browser, "window.previousMenu = "+audioMenu+"; true")
 			selectOption(audioMenu, ".selectedIndex = 1")
-			browser.WaitUntil(audioMenu + " !== previousMenu && " + audioMenu + ".selectedIndex === 1") // The completed switch replaces the menu.
 		}
 		for _, height := range []string{"90", "180"} {
 			selectOption(qualityMenu, `.value = "`+height+`p"`)
@@ -52,4 +50,17 @@ func (f *fixture) testQualityMenuKeepsAudio(t *testing.T) {
 		selectOption(qualityMenu, `.value = "Auto"`)
 		require.Equal(t, audioIndex, testbrowser.Evaluate[int](browser, audioMenu+".selectedIndex"))
 	}
+
+	// hls.js starts loading again when its new MediaSource opens, if the position has changed by 0.1 s since the last timeupdate.
+	selectOption(audioMenu, ".selectedIndex = 0")
+	selectOption(qualityMenu, `.value = "180p"`)
+	testbrowser.Evaluate[bool](browser, `const createObjectURL = URL.createObjectURL;
+		const selectLowQuality = () => { `+qualityMenu+`.value = "90p"; `+qualityMenu+`.dispatchEvent(new Event("change")); };
+		URL.createObjectURL = (source) => {
+			source.addEventListener?.("sourceopen", () => setTimeout(selectLowQuality));
+			return createObjectURL(source);
+		}; true`)
+	selectOption(audioMenu, ".selectedIndex = 1; window.previousMenu = "+audioMenu+"; "+videoElement+".currentTime += 1")
+	browser.WaitUntil(videoElement + ".videoHeight === 90 && " + audioMenu + " !== previousMenu") // The completed switch replaces the menu.
+	require.Equal(t, 1, testbrowser.Evaluate[int](browser, audioMenu+".selectedIndex"), "a quality was selected during the audio switch")
 }

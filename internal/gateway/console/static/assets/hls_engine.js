@@ -73,6 +73,7 @@ export function playWithHls(Hls, video, playlist, menus, signal) {
     // Only another variant has this track. Adaptive switching would leave it on a slow network, and change the audio back.
     const variantIndex = hls.loadLevel;
     hls.loadLevel = variantIndex;
+    hls.startLevel = variantIndex; // hls.js may load from this variant when it has recreated the buffers.
     // The track has another codec. Chromium stalls after that switch unless its buffers are recreated.
     const wasPlaying = !video.paused;
     hls.recoverMediaError();
