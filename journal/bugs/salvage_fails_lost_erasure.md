@@ -1,4 +1,4 @@
-# A salvage cannot apply a lost erasure (open)
+# A salvage cannot apply a lost erasure
 
 **Found by** a model-run tester of the changes to the salvage.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The version that the lost upload had replaced does not count as removed from the trash (`followsDelete`), and is now an entry, which a purge refuses.
 
-**Fix.** Not attempted.
+**Fix.** The salvage purges an entry [without the versions that outlast it](salvage_erases_later_upload.md), so it need not refuse one.
 
-**Test.** `test/repro/salvage_fails_lost_erasure.py` fails.
+**Test.** `TestSalvageDestroysOnlyWhatAHistoryHasDestroyed`, and `test/repro/salvage_fails_lost_erasure.py`.
+
+**Cost.** None.

@@ -7,9 +7,8 @@
 **Cause.** The applied delete got the order of the period's change, and so seemed to follow the upload.
 
 **Fix.** In that case the upload is applied first. The delete then takes only the earlier versions.
+After a separate run with `--takedowns`, the entry of the trash has the time of the lost delete. If no delete has a later time, the salvage takes the catalog's last delete for the lost one, and uses its original order.
 
-**Test.** `TestLostUploadOutlastsItsDeleteAndALaterPeriod`.
+**Test.** `TestLostUploadOutlastsItsDeleteAndALaterPeriod`, whose second subtest was an expected failure.
 
-**Cost.** The old links work for one more write.
-
-**Open.** After a separate run with `--takedowns`, the upload still goes to the trash. That subtest is an expected failure. The catalog would have to store the delete's original order.
+**Cost.** The old links work for one more write. After a separate run, the links of the lost upload end.

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -54,10 +53,8 @@ type LostWrite struct {
 	record           *video.Record
 	previousPatterns []string
 	erasureOrder     uint64
-	// laterUpload has followed an erasure, and was replaced by a rollback to an erased version.
-	laterUpload *video.Record
-	// followsDelete means that a purge has removed its version from the trash.
-	followsDelete bool
+	// successor outlasts the removal of the current version or of an entry of the trash, and takes its role first.
+	successor *video.Record
 	// restrictions are those of a change of the availability, or of a delete that does not erase the current version.
 	restrictions videostate.Restrictions
 }
@@ -201,16 +198,11 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		switch {
 		case merged.stored != nil && merged.isRemoved:
 			write.Kind, write.IsCurrent, order = WritePurge, isCurrent, cmp.Or(merged.removalOrder, evidence.deletionOrder, order)
-			write.followsDelete = merged.removalOrder > max(state.TrashOrder, evidence.trashOrder) || merged.record != nil && !merged.record.Deletion.IsZero()
-			if isCurrent {
-				write.laterUpload = findLaterUpload(state, merged.stored.CreatedAt, max(evidence.deletionOrder, evidence.trashOrder))
-			}
-			if isCurrent && (write.laterUpload != nil || merged.mayBeDeleted || evidence.trashOrder <= merged.order && (merged == newest || newest == nil)) {
-				write.Kind, write.erasureOrder, isErased = WriteDelete, max(evidence.deletionOrder, merged.order), true
-			}
+			lost.planRemoval(&write, merged, versions, newest)
+			isErased = isErased || write.Kind == WriteDelete
 		case merged.stored != nil && merged == newest && current != nil && !isCurrent:
 			write.Kind = WriteRollback
-		case merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && len(merged.copies) > 0:
+		case merged.isLostUpload():
 			if write.IsTrashed = merged.isTrashed && lost.isDeleted(merged.record); write.IsTrashed && lost.hasExpiredTrash() {
 				continue
 			}
@@ -221,6 +213,8 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 			}
 			if current != nil && write.IsCurrent { // The lost restrictions have been applied, which may have raised the current order.
 				write.record.Generation, write.record.Availability = max(write.record.Generation, current.GetCommitOrder()+1), current.Availability
+			} else if write.IsCurrent && !write.IsTrashed { // So may a lost delete have raised that of the trash.
+				write.record.Generation = max(write.record.Generation, state.GetLastOrder()+1)
 			} else if current != nil && !write.IsTrashed {
 				write.record.Generation = max(write.record.Generation, getRaisedOrder(merged, versions, current.FirstCreatedAt))
 			}
@@ -230,7 +224,7 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		write.WrittenAt = schema.DecodeTime(order)
 		writes = append(writes, write)
 	}
-	if isErased { // It removes the retained versions too.
+	if isErased { // It removes the retained versions too, or the next listing has their purges.
 		writes = slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WritePurge || write.Kind == WriteRollback })
 	} else {
 		writes = append(writes, lost.listWrites(hasTrashedUpload)...)
@@ -242,7 +236,7 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 // delayDelete moves a delete behind the upload that has followed it, if current has changed since. The delete would get the order of that change, and cover the upload.
 func delayDelete(writes []LostWrite, current *catalog.VersionState) []LostWrite {
 	deleteIndex := slices.IndexFunc(writes, func(write LostWrite) bool {
-		return write.Kind == WriteDelete && write.IsCurrent && write.erasureOrder == 0
+		return write.Kind == WriteDelete && write.IsCurrent && write.erasureOrder == 0 && write.successor == nil
 	})
 	uploadIndex := slices.IndexFunc(writes, func(write LostWrite) bool { return write.Kind == WriteUpload && write.IsCurrent && !write.IsTrashed })
 	if deleteIndex < 0 || uploadIndex < 0 || current.GetCommitOrder() < schema.EncodeTime(writes[uploadIndex].WrittenAt) || writes[uploadIndex].FragmentCount < video.DataFragments {
@@ -322,8 +316,8 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 	case WriteRestriction:
 		return s.restrictPatterns(ctx, write)
 	case WriteDelete, WriteAvailability:
-		if write.laterUpload != nil { // The next listing purges only the erased versions.
-			_, _, err = s.catalog.RollBack(ctx, write.laterUpload.Reference(), isUnchanged, s.catalog.GetRecoveredRetention())
+		if write.successor != nil { // The next listing purges only the erased versions.
+			_, _, err = s.catalog.RollBack(ctx, write.successor.Reference(), isUnchanged, s.catalog.GetRecoveredRetention())
 		} else if write.erasureOrder > 0 {
 			return s.catalog.SalvageErasure(ctx, write.ID, isUnchanged, write.erasureOrder)
 		} else if _, err = s.catalog.ApplyRestrictions(ctx, write.ID, write.restrictions, s.catalog.GetRecoveredRetention()); err == nil {
@@ -336,12 +330,7 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 	case WriteRollback:
 		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, s.catalog.GetRecoveredRetention())
 	case WritePurge:
-		_, err = s.catalog.PurgeRetainedVersions(ctx, write.ID, new(write.record.GetPublicVersion()), video.Precondition{})
-		if errors.Is(err, catalog.ErrVersionTrashed) && (write.record.Deletion.IsZero() || write.followsDelete) {
-			return s.catalog.PurgeVersions(ctx, *write.record)
-		} else if errors.Is(err, catalog.ErrVersionCurrent) || errors.Is(err, catalog.ErrVersionTrashed) {
-			return fmt.Errorf("%w: select the video's ID, so that the upload or rollback which replaced it is applied too, or erase the video", err)
-		}
+		return s.purgeVersion(ctx, write)
 	case WriteUpload:
 		if write.FragmentCount < video.DataFragments {
 			return write.newFragmentCountError()
@@ -349,19 +338,6 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 		return s.catalog.SalvageVersion(ctx, *write.record, write.IsCurrent)
 	}
 	return err
-}
-
-// findLaterUpload returns the newest replaced version that has followed the lost delete at order, or nil. The current version is of createdAt.
-func findLaterUpload(state *catalog.VideoState, createdAt time.Time, order uint64) (later *video.Record) {
-	if order <= state.GetLastOrder() || schema.EncodeTime(createdAt) > order {
-		return nil
-	}
-	for _, record := range state.ListServedVersions() {
-		if schema.EncodeTime(record.CreatedAt) > order && (later == nil || record.CreatedAt.After(later.CreatedAt)) {
-			later = record
-		}
-	}
-	return later
 }
 
 // recordOwnCommit keeps the salvage's change of the current version from superseding the lost writes that follow it.

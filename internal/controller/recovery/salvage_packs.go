@@ -31,7 +31,7 @@ func (s *Salvage) listPackWrites(planner *videoPlanner, state *catalog.VideoStat
 	}
 	versions, _ := planner.mergeVersions(&known, evidence)
 	for _, merged := range versions {
-		if merged.stored == nil && merged.record != nil && !merged.isRemoved && !merged.mayBeDeleted && len(merged.copies) > 0 {
+		if merged.isLostUpload() {
 			write := LostWrite{Kind: WriteUpload, Reference: merged.record.Reference(), WrittenAt: schema.DecodeTime(merged.order)}
 			write.record, write.FragmentCount = locateFragments(planner, merged)
 			writes = append(writes, write)

@@ -115,7 +115,12 @@ type lostHistory struct {
 func newLostHistory(state *catalog.VideoState, evidence *videoEvidence, commits commitHistory, now time.Time) *lostHistory {
 	h := &lostHistory{state: state, commits: commits, now: now, last: evidence.findLastRecord()}
 	h.marked.Deletions = schema.Deletions{ErasureOrder: evidence.deletionOrder}.Merge(schema.Deletions{TrashOrder: evidence.trashOrder})
-	both := h.marked.Deletions.Merge(state.Deletions)
+	h.marked.DeletedAt = schema.DecodeTime(h.marked.Deletions.GetLastOrder())
+	if h.isLastDeleteSalvaged() {
+		h.state = new(*state)
+		h.state.TrashOrder = h.marked.Deletions.GetLastOrder()
+	}
+	both := h.marked.Deletions.Merge(h.state.Deletions)
 	if h.lastDeleteOrder = both.GetLastOrder(); h.last == nil {
 		return h
 	}
@@ -123,6 +128,26 @@ func newLostHistory(state *catalog.VideoState, evidence *videoEvidence, commits 
 		h.marked.Undeleted = &h.last.FirstCreatedAt
 	}
 	return h
+}
+
+// isLastDeleteSalvaged reports whether the catalog's last delete is the lost one, with the higher order of the version that it has found.
+// Its entry of the trash then has the time of the lost delete. The markers keep that entry after its purge.
+func (h *lostHistory) isLastDeleteSalvaged() (isSalvaged bool) {
+	order := h.marked.Deletions.GetLastOrder()
+	if order <= h.state.ErasureOrder || order >= h.state.TrashOrder {
+		return false
+	}
+	records := slices.Clone(h.commits)
+	for _, stored := range h.state.Versions {
+		records = append(records, knownCommit{Record: &stored.Record})
+	}
+	for _, record := range records {
+		if record.Deletion.GetLastTime().After(h.marked.DeletedAt) {
+			return false
+		}
+		isSalvaged = isSalvaged || !record.Deletion.IsZero() && record.GetMaxPlacementOrder() >= h.state.TrashOrder
+	}
+	return isSalvaged
 }
 
 // getStateWithoutRestrictions gives the current version its order from before the changes of its availability, which supersede no lost write.

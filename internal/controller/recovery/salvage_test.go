@@ -30,10 +30,10 @@ func (f *fixture) salvageAll() {
 	salvage, _ := f.listLostWrites()
 	for _, write := range salvage.Writes {
 		_, err := salvage.ApplyWrites(f.Context(), write.ID, func(*LostWrite) bool { return true })
-		require.NoError(f, err)
+		assert.NoError(f, err, write.ID)
 	}
 	_, remaining := f.listLostWrites()
-	require.Empty(f, remaining)
+	assert.Empty(f, remaining)
 }
 
 func (f *fixture) rollBack(record *video.Record) {
@@ -241,9 +241,9 @@ func (f *fixture) undeleteVideo(id string) *video.Record {
 func (f *fixture) salvageTakedowns() {
 	salvage, _ := f.listLostWrites()
 	for _, write := range salvage.Writes {
-		// The purge of the last version that the catalog has needs the upload which replaced it.
-		if _, err := salvage.ApplyWrites(f.Context(), write.ID, (*LostWrite).IsTakedown); !errors.Is(err, catalog.ErrVersionTrashed) {
-			require.NoError(f, err)
+		// The purge of the current version needs the upload which replaced it.
+		if _, err := salvage.ApplyWrites(f.Context(), write.ID, (*LostWrite).IsTakedown); !errors.Is(err, catalog.ErrVersionCurrent) {
+			assert.NoError(f, err, write.ID)
 		}
 	}
 	time.Sleep(time.Second)
@@ -345,17 +345,19 @@ func (f *fixture) checkSalvageCase(id string, test salvageCase, records []*video
 	}
 }
 
+var salvageSchedules = map[string]func(*fixture){
+	"at once":         (*fixture).salvageAll,
+	"takedowns first": func(f *fixture) { f.salvageTakedowns(); f.salvageAll() },
+	"before a rebuild": func(f *fixture) {
+		f.salvageAll()
+		f.recoverWithoutNodes(0, 0)
+		f.salvageAll()
+	},
+}
+
 func TestSalvageKeepsTheRestrictionsOfBothHistories(t *testing.T) {
 	t.Parallel()
-	for name, salvage := range map[string]func(*fixture){
-		"at once":         (*fixture).salvageAll,
-		"takedowns first": func(f *fixture) { f.salvageTakedowns(); f.salvageAll() },
-		"before a rebuild": func(f *fixture) {
-			f.salvageAll()
-			f.recoverWithoutNodes(0, 0)
-			f.salvageAll()
-		},
-	} {
+	for name, salvage := range salvageSchedules {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runWithFixture(t, func(f *fixture) {
@@ -391,9 +393,6 @@ func TestLostUploadOutlastsItsDeleteAndALaterPeriod(t *testing.T) {
 					f.salvageTakedowns()
 				}
 				f.salvageAll()
-				if _, err := f.catalog.GetVideo(f.Context(), "video"); appliesTakedownsFirst && errors.Is(err, kv.ErrNotFound) {
-					f.Skip("known issue salvage_trashes_lost_upload: the upload is in the trash")
-				}
 				f.checkSalvageCase("video", salvageCase{expected: "3", revokesOldLink: true}, records)
 			})
 		})

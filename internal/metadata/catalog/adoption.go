@@ -71,6 +71,20 @@ func (c *Catalog) SalvageVersion(ctx context.Context, salvaged video.Record, may
 	return c.recordUnknownVersion(ctx, salvaged, mayBeCurrent)
 }
 
+// ReplaceTrashEntry applies action, after which the former entry can be purged alone.
+func (c *Catalog) ReplaceTrashEntry(ctx context.Context, id string, action videostate.ReplaceTrashEntry) error {
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		return c.getShard(id).update(ctx, func(ctx context.Context) (*change, error) {
+			state, err := c.getShard(id).readState(ctx, id, action.Entry, action.Successor)
+			if err != nil {
+				return nil, err
+			}
+			next, err := state.prepareCommand(c.newCommand(ctx, action, video.Precondition{}))
+			return next.change, err
+		})
+	})
+}
+
 // recordUnknownVersion gives the version no public files, because a client may have hidden them since its upload.
 func (c *Catalog) recordUnknownVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
 	// The operator may remove a drained home at any time, and a drain may end during the adoption.

@@ -2,6 +2,7 @@ package videostate
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -51,4 +52,24 @@ func (a Recover) addToTrash(t *transition) {
 		t.TrashOrder, t.Markers = order, append(t.Markers, NewDeletionMarker(t.ID, order, true))
 	}
 	t.logChange(OperationAdopt, &record)
+}
+
+// ReplaceTrashEntry makes Successor, a replaced version of a deleted video, the one that an undelete restores instead of Entry.
+type ReplaceTrashEntry struct{ Entry, Successor video.Version }
+
+func (a ReplaceTrashEntry) apply(t *transition) error {
+	entry, successor := t.FindRetained(a.Entry), t.FindRetained(a.Successor)
+	if entry == nil || successor == nil || entry.Deletion.IsZero() || !t.IsTrashed(successor) {
+		return fmt.Errorf("versions %s and %s of video %q in the trash: %w", a.Entry, a.Successor, t.ID, ErrNotFound)
+	}
+	demoted, promoted := *entry, *successor
+	demoted.Deletion, demoted.Generation = video.Deletion{}, entry.GetCommitOrder()+1
+	// The order stays within that of the delete, as after a move.
+	promoted.Lifecycle, promoted.ExpiresAt, promoted.Generation = entry.Lifecycle, entry.ExpiresAt, max(demoted.Generation, successor.GetCommitOrder())+1
+	promoted.Deletion.Actor.ObjectDelete = video.ObjectDelete{} // It names a key of the entry.
+	t.replaceRetained(a.Entry, &demoted)
+	t.replaceRetained(a.Successor, &promoted)
+	t.Markers, t.Homes = []video.Marker{NewRecordMarker(&promoted), NewRecordMarker(&demoted)}, promoted.Homes[:]
+	t.logChange(OperationDelete, &promoted)
+	return nil
 }

@@ -31,7 +31,7 @@ func (a Restrict) apply(t *transition) error {
 		a.restrictTrash(t)
 	case t.Current == nil || a.IsDeleted(t.Current):
 		t.Actor = cmp.Or(a.Deletion.Actor, t.Actor)
-		return Delete{TrashRetention: a.RetainFor, Order: order, MayLackVersions: true}.apply(t)
+		return Delete{TrashRetention: a.RetainFor, Order: order, DeletedAt: a.DeletedAt, MayLackVersions: true}.apply(t)
 	default:
 		a.deleteEarlierVersions(t)
 	}

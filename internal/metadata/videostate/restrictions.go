@@ -23,6 +23,8 @@ type Restrictions struct {
 	Availability      video.Availability `cbor:"5,keyasint,omitzero"`
 	AvailabilityOrder uint64             `cbor:"6,keyasint,omitempty"`
 	DenyList          video.DenyList     `cbor:"7,keyasint,omitzero"`
+	// DeletedAt, unless zero, is the time that the trash shows for a video that Deletions moves there. Only a salvage sets it.
+	DeletedAt time.Time `cbor:"-"`
 }
 
 // Merge returns the restrictions of two histories whose order is unknown. The result permits only what both do.
