@@ -79,11 +79,11 @@ func TestResolve(t *testing.T) {
 }
 
 func TestSelectRangeNarrowsAFileToItsSegments(t *testing.T) {
-	m := &manifest.Manifest{Package: &manifest.Package{Files: []manifest.File{{Path: "a.html", Kind: KindSegment, Parts: []manifest.FilePart{
+	m := &manifest.Manifest{Package: &manifest.Package{Files: manifest.NewFileList(manifest.File{Path: "a.html", Kind: KindSegment, Parts: []manifest.FilePart{
 		{Slice: manifest.Slice{Object: 0, Offset: 5, Length: 10}},
 		{Slice: manifest.Slice{Object: 1, Length: 100}, DurationMillis: 4000},
 		{Slice: manifest.Slice{Object: 2, Length: 100}, StartMillis: 4000, DurationMillis: 3000},
-	}}}}}
+	}})}}
 	file, _ := Resolve(m, "a.html")
 	require.Equal(t, "application/octet-stream", file.ContentType)
 	require.EqualValues(t, 210, file.Size())

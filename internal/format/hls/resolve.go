@@ -179,7 +179,7 @@ func resolveFile(p *manifest.Package, relativePath string) (Resource, bool) {
 	resource := Resource{Kind: file.Kind, Rendition: file.Rendition, parts: file.Parts}
 	if len(file.Parts) > 0 {
 		if first := file.Parts[0]; p.InlineObjects[first.Object] != nil {
-			resource.Body, resource.parts = p.InlineObjects[first.Object][first.Offset:][:first.Length:first.Length], file.Parts[1:]
+			resource.Body, resource.parts = p.InlineObjects[first.Object].GetBytes()[first.Offset:][:first.Length:first.Length], file.Parts[1:]
 		}
 	}
 	resource.Slices = make([]manifest.Slice, len(resource.parts))

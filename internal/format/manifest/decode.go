@@ -202,7 +202,7 @@ func (d *decoder) readPackage(isCompact bool) *Package {
 	}
 	p.SegmentCount = d.readNumber("package segment count", math.MaxInt32)
 	previousPath := ""
-	p.Files = readList(d, "file count", 5, func() File {
+	files := readList(d, "file count", 5, func() File {
 		shared := d.readNumber("shared path prefix", min(len(previousPath), maxSharedPrefix))
 		file := File{Path: previousPath[:shared] + d.readString()}
 		if file.Path == "" || file.Path < previousPath || file.Path == previousPath && !d.repairsDefects {
@@ -217,12 +217,12 @@ func (d *decoder) readPackage(isCompact bool) *Package {
 		file.Parts = readList(d, "part count", 5, readPart)
 		return file
 	})
-	p.Files = removeRepeatedFiles(p.Files)
+	p.Files = NewFileList(removeRepeatedFiles(files)...)
 	if isCompact {
-		p.InlineObjects = map[int][]byte{}
+		p.InlineObjects = map[int]*InlineObject{}
 		for range d.readNumber("inline object count", len(d.objects)) {
 			index, object := d.readNumber("inline object", len(d.objects)-1), []byte(d.readString())
-			if p.InlineObjects[index] = object; d.objects[index] != (Object{uint32(len(object)), xxh3.Hash(object)}) {
+			if p.InlineObjects[index] = NewInlineObject(object); d.objects[index] != (Object{uint32(len(object)), xxh3.Hash(object)}) {
 				d.fail("inline object %d differs from its size or checksum", index)
 			}
 		}

@@ -110,13 +110,10 @@ func (e *encoder) putRendition(r *Rendition) {
 
 func (e *encoder) putPackage(p *Package, objects []Object) {
 	e.putStrings(p.Multivariant)
-	e.putNumbers(p.DurationMillis, p.SegmentCount, len(p.Files))
+	e.putNumbers(p.DurationMillis, p.SegmentCount, p.Files.Len())
 	previousPath, previousPart := "", FilePart{}
-	for _, file := range p.Files {
-		shared := 0
-		for shared < min(len(previousPath), len(file.Path), maxSharedPrefix) && previousPath[shared] == file.Path[shared] {
-			shared++
-		}
+	for file := range p.Files.All() {
+		shared := min(countSharedPrefix(previousPath, file.Path), maxSharedPrefix)
 		e.putNumbers(shared)
 		e.putStrings(file.Path[shared:])
 		e.putNumbers(int(file.Kind), file.Rendition, len(file.Parts))
@@ -137,7 +134,7 @@ func (e *encoder) putPackage(p *Package, objects []Object) {
 		e.putNumbers(len(p.InlineObjects))
 		for _, index := range slices.Sorted(maps.Keys(p.InlineObjects)) {
 			e.putNumbers(index)
-			e.putStrings(string(p.InlineObjects[index]))
+			e.putStrings(string(p.InlineObjects[index].GetBytes()))
 		}
 	}
 }

@@ -2,8 +2,6 @@
 package manifest
 
 import (
-	"slices"
-	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -157,12 +155,11 @@ type Package struct {
 	Parts []Part
 	// DurationMillis and SegmentCount describe the first variant.
 	DurationMillis, SegmentCount int
-	// Files are sorted by Path.
-	Files []File
+	Files                        FileList
 	// IsCompact selects format version 2, which v0.4.0 cannot read. Only that version stores InlineObjects.
 	IsCompact bool
 	// InlineObjects has copies of the objects with playlists and init segments, by index, so that they need no read.
-	InlineObjects map[int][]byte
+	InlineObjects map[int]*InlineObject
 
 	runsOnce        sync.Once
 	runs            []objectRun
@@ -171,13 +168,7 @@ type Package struct {
 }
 
 // FindFile returns the file at filePath, or nil.
-func (p *Package) FindFile(filePath string) *File {
-	index, found := slices.BinarySearchFunc(p.Files, filePath, func(file File, target string) int { return strings.Compare(file.Path, target) })
-	if !found {
-		return nil
-	}
-	return &p.Files[index]
-}
+func (p *Package) FindFile(filePath string) *File { return p.Files.find(filePath) }
 
 // countTextRenditions returns the number of text renditions, which are the last ones.
 func (m *Manifest) countTextRenditions() (count int) {
@@ -244,12 +235,9 @@ func (m *Manifest) EstimateMemory() int {
 		total += len(warning)
 	}
 	if m.Package != nil {
-		total += len(m.Package.Multivariant) + measureSlice(m.Package.Files)
+		total += len(m.Package.Multivariant) + measureSlice(m.Package.Files.packed) + measureSlice(m.Package.Files.groupOffsets)
 		for _, object := range m.Package.InlineObjects {
-			total += len(object)
-		}
-		for i := range m.Package.Files {
-			total += len(m.Package.Files[i].Path) + measureSlice(m.Package.Files[i].Parts)
+			total += int(unsafe.Sizeof(*object)) + cap(object.data)
 		}
 	}
 	return total

@@ -22,14 +22,14 @@ func listExamples() []*Manifest {
 		},
 		{Format: FormatPackage, Objects: objects, Windows: []Window{{3, 10240}}, Package: &Package{
 			Multivariant: "#EXTM3U\n", DurationMillis: 6000, SegmentCount: 2,
-			Files: []File{
-				{Path: "v/empty", Kind: KindOther},
-				{Path: "v/media.mp4", Kind: KindSegment, Rendition: 1, Parts: []FilePart{{Slice{1, 0, 5000}, 0, 4000}, {Slice{2, 0, 3000}, 4000, 2000}}},
-			},
+			Files: NewFileList(
+				File{Path: "v/empty", Kind: KindOther},
+				File{Path: "v/media.mp4", Kind: KindSegment, Rendition: 1, Parts: []FilePart{{Slice{1, 0, 5000}, 0, 4000}, {Slice{2, 0, 3000}, 4000, 2000}}},
+			),
 		}},
 		{Format: FormatPackage, Objects: []Object{{4, xxh3.HashString("init")}, {50, 2}, {30, 3}}, Package: &Package{
-			IsCompact: true, InlineObjects: map[int][]byte{0: []byte("init")}, DurationMillis: 6000, SegmentCount: 2,
-			Files: []File{{Path: "a", Kind: KindSegment, Parts: []FilePart{{Slice{2, 5, 20}, 4000, 2000}, {Slice{1, 0, 50}, 0, 4000}}}},
+			IsCompact: true, InlineObjects: map[int]*InlineObject{0: NewInlineObject([]byte("init"))}, DurationMillis: 6000, SegmentCount: 2,
+			Files: NewFileList(File{Path: "a", Kind: KindSegment, Parts: []FilePart{{Slice{2, 5, 20}, 4000, 2000}, {Slice{1, 0, 50}, 0, 4000}}}),
 		}},
 		{Format: FormatMatroska, Objects: objects[:1], Renditions: []Rendition{
 			{Segments: []Segment{{0, 0, 600, 4000}}}, {IsText: true, Roles: RoleForced | RoleEnhancedSpeech, Segments: []Segment{{0, 600, 100, 4000}}},

@@ -5,7 +5,7 @@ func (m *Manifest) ListPackagedPlaylists() (paths []string) {
 	if m.Format != FormatPackage {
 		return nil
 	}
-	for _, file := range m.Package.Files {
+	for file := range m.Package.Files.All() {
 		if file.Kind == KindPlaylist {
 			paths = append(paths, file.Path)
 		}

@@ -32,7 +32,7 @@ func (p *Package) listRuns(objectCount int) (runs []objectRun) {
 		isUsed, isShared, hasSegment bool
 	}
 	contents := make([]content, objectCount)
-	for _, file := range p.Files {
+	for file := range p.Files.All() {
 		for _, part := range file.Parts {
 			c := &contents[part.Object]
 			c.isShared = c.isShared || file.Kind == KindOther || (c.isUsed && c.rendition != file.Rendition)

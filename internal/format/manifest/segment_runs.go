@@ -18,7 +18,7 @@ func (m *Manifest) ListSegmentRuns() []video.Run {
 	}
 	p.segmentRunsOnce.Do(func() {
 		renditions := make([]int, len(m.Objects)) // plus 1, for the objects with a segment
-		for _, file := range p.Files {
+		for file := range p.Files.All() {
 			for _, part := range file.Parts {
 				if part.DurationMillis > 0 {
 					renditions[part.Object] = file.Rendition + 1

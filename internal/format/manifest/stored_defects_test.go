@@ -12,9 +12,10 @@ import (
 func TestDefectiveManifestsAreReadAndNotWritten(t *testing.T) {
 	for name, addDefect := range map[string]func(*Package){
 		"repeated path": func(p *Package) {
-			repeated := p.Files[1]
+			files := slices.Collect(p.Files.All())
+			repeated := files[1]
 			repeated.Rendition++
-			p.Files = slices.Insert(p.Files, 1, repeated)
+			p.Files = NewFileList(slices.Insert(files, 1, repeated)...)
 		},
 		"duration from NaN": func(p *Package) { p.DurationMillis = math.MinInt64 },
 	} {

@@ -55,13 +55,14 @@ func layOutArchive(source io.ReaderAt, size int64, entryPath string, isRestored 
 // init segment and the first segments. The other files follow. The tar headers are the residual.
 func layOutDirectory(source io.ReaderAt, directory *hlspackage.Directory) layout {
 	stored := &manifest.Package{Multivariant: directory.Multivariant, MPDPath: directory.MPDPath, DurationMillis: directory.DurationMillis, SegmentCount: directory.SegmentCount}
+	var files []manifest.File
 	var sourceOrder []packagePart
 	for _, file := range directory.Files {
 		fileParts, parts := splitFile(file, file == directory.MultivariantFile)
-		stored.Files = append(stored.Files, manifest.File{Path: file.Path, Kind: file.Kind, Rendition: file.Rendition, Parts: fileParts})
+		files = append(files, manifest.File{Path: file.Path, Kind: file.Kind, Rendition: file.Rendition, Parts: fileParts})
 		sourceOrder = append(sourceOrder, parts...)
 	}
-	slices.SortFunc(stored.Files, func(x, y manifest.File) int { return strings.Compare(x.Path, y.Path) })
+	slices.SortFunc(files, func(x, y manifest.File) int { return strings.Compare(x.Path, y.Path) })
 
 	objectOrder := slices.Clone(sourceOrder)
 	slices.SortStableFunc(objectOrder, func(x, y packagePart) int {
@@ -78,6 +79,7 @@ func layOutDirectory(source io.ReaderAt, directory *hlspackage.Directory) layout
 		part.Offset = int(objectSizes[part.Object])
 		objectSizes[part.Object] += uint32(part.Length)
 	}
+	stored.Files = manifest.NewFileList(files...)
 
 	fillObject := func(index int, object []byte) error {
 		first, _ := slices.BinarySearchFunc(objectOrder, index, func(part packagePart, target int) int { return part.Object - target })
@@ -143,14 +145,15 @@ func (a *Asset) compactManifest() error {
 	if stored == nil {
 		return nil
 	}
-	stored.IsCompact, stored.InlineObjects = true, map[int][]byte{}
+	stored.IsCompact, stored.InlineObjects = true, map[int]*manifest.InlineObject{}
 	remainingBytes := maxInlineBytes
 	for _, index := range a.startObjects {
 		if size := int(a.objectSizes[index]); size <= remainingBytes {
-			stored.InlineObjects[index], remainingBytes = make([]byte, size), remainingBytes-size
-			if err := a.fillObject(index, stored.InlineObjects[index]); err != nil {
+			content := make([]byte, size)
+			if err := a.fillObject(index, content); err != nil {
 				return err
 			}
+			stored.InlineObjects[index], remainingBytes = manifest.NewInlineObject(content), remainingBytes-size
 		}
 	}
 	return nil

@@ -51,7 +51,7 @@ func TestLongerPartKeepsTheCacheKeysOfTheOthers(t *testing.T) {
 	previous := storeBytes(t, buildArchive(files)).Package
 	files["de.m4a"] = string(buildMP4(newAudioTrack(22)))
 	edited, _ := storeEdit(t, previous, files, "de.m4a")
-	for _, file := range previous.Files {
+	for file := range previous.Files.All() {
 		require.Equal(t, file.Kind != manifest.KindPlaylist, edited.FindFile(file.Path) != nil, file.Path)
 	}
 }

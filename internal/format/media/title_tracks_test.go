@@ -16,8 +16,9 @@ import (
 )
 
 func (s *storedVideo) getSubtitleText(t *testing.T) string {
-	index := slices.IndexFunc(s.Package.Files, func(file manifest.File) bool { return strings.HasSuffix(file.Path, ".vtt") })
-	return string(s.getResource(t, s.Package.Files[index].Path))
+	files := slices.Collect(s.Package.Files.All())
+	index := slices.IndexFunc(files, func(file manifest.File) bool { return strings.HasSuffix(file.Path, ".vtt") })
+	return string(s.getResource(t, files[index].Path))
 }
 
 func TestPartsKeepTheirDelay(t *testing.T) {
@@ -27,7 +28,7 @@ func TestPartsKeepTheirDelay(t *testing.T) {
 	stored := storeBytes(t, source)
 	stored.requireSource(t, source)
 	var audioMillis uint32
-	for _, file := range stored.Package.Files {
+	for file := range stored.Package.Files.All() {
 		if file.Rendition == 1 {
 			audioMillis += file.Parts[0].DurationMillis
 		}

@@ -30,7 +30,7 @@ func FindUnreferenced(m *manifest.Manifest, readFile func(hls.Resource) (string,
 		return unreferenced, nil
 	}
 	var playlists []manifest.File
-	for _, file := range m.Package.Files {
+	for file := range m.Package.Files.All() {
 		if file.Kind == manifest.KindOther {
 			unreferenced[file.Path] = true
 		} else if file.Kind == manifest.KindPlaylist && len(file.Parts) > 0 {

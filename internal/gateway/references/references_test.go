@@ -14,11 +14,12 @@ func FuzzEachDocumentIsReadOnce(f *testing.F) {
 	f.Add("#EXTM3U\n#EXT-X-DATERANGE:X-ASSET-URI=\"b.m3u8\"", "#EXTM3U\na.m3u8\nb.m3u8\nc")
 	f.Add("#EXTM3U\n#EXT-X-DATERANGE:X-ASSET-LIST=\"b.m3u8\"", `{"ASSETS": [{"URI": "../c"}, {"URI": "c"}]}`)
 	f.Add("#EXTM3U\n#EXT-X-SESSION-DATA:DATA-ID=\"com.apple.hls.chapters\",URI=\"c\"", `[{"images": 1}]`)
-	m := &manifest.Manifest{Package: &manifest.Package{}}
+	var files []manifest.File
 	for index, path := range []string{"a.m3u8", "b.m3u8", "c"} {
-		m.Package.Files = append(m.Package.Files, manifest.File{Path: path, Kind: manifest.KindOther, Parts: []manifest.FilePart{{Slice: manifest.Slice{Object: index}}}})
+		files = append(files, manifest.File{Path: path, Kind: manifest.KindOther, Parts: []manifest.FilePart{{Slice: manifest.Slice{Object: index}}}})
 	}
-	m.Package.Files[0].Kind = manifest.KindPlaylist
+	files[0].Kind = manifest.KindPlaylist
+	m := &manifest.Manifest{Package: &manifest.Package{Files: manifest.NewFileList(files...)}}
 	f.Fuzz(func(t *testing.T, entry, other string) {
 		isRead := map[int]bool{}
 		unreferenced, err := FindUnreferenced(m, func(resource hls.Resource) (string, error) {
@@ -29,7 +30,7 @@ func FuzzEachDocumentIsReadOnce(f *testing.F) {
 		})
 		require.NoError(t, err)
 		for index := range isRead {
-			require.NotContains(t, unreferenced, m.Package.Files[index].Path)
+			require.NotContains(t, unreferenced, files[index].Path)
 		}
 	})
 }

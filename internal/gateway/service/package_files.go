@@ -80,7 +80,7 @@ func (s *Service) readFilesFromPlacement(ctx context.Context, placement *video.P
 	if err != nil || layout.Manifest.Package == nil {
 		return files, err
 	}
-	for _, file := range layout.Manifest.Package.Files {
+	for file := range layout.Manifest.Package.Files.All() {
 		if file.Kind != manifest.KindOther {
 			continue
 		}

@@ -65,7 +65,7 @@ func (p *commitPlan) checkRenditions(d directory, stored *manifest.Manifest, ent
 	hasMultivariant := len(stored.ListPackagedPlaylists()) > len(entryKeys)
 	encodedKeys, isCommitted := map[int]string{}, map[string]bool{}
 	var encodedMultivariantKey string
-	for _, file := range stored.Package.Files {
+	for file := range stored.Package.Files.All() {
 		switch object := p.next.findObject(d.root + file.Path); {
 		case object == nil || file.Kind == manifest.KindOther || file.Path == stored.Package.MPDPath:
 		case hasMultivariant && slices.Contains(entryKeys, object.Key):
@@ -78,7 +78,7 @@ func (p *commitPlan) checkRenditions(d directory, stored *manifest.Manifest, ent
 			encodedKeys[file.Rendition] = object.Key
 		}
 	}
-	for _, file := range stored.Package.Files {
+	for file := range stored.Package.Files.All() {
 		encodedKey, key := encodedKeys[file.Rendition], d.root+file.Path
 		if file.Kind == manifest.KindPlaylist { // ffmpeg lists only its own media playlists.
 			encodedKey = cmp.Or(encodedKey, encodedMultivariantKey)

@@ -44,7 +44,7 @@ func (s *snapshot) listServedObjects(root string, stored *manifest.Manifest) (se
 	for _, part := range stored.Package.Parts {
 		addObject(part.Path)
 	}
-	for _, file := range stored.Package.Files {
+	for file := range stored.Package.Files.All() {
 		if stored.Format == manifest.FormatPackage && file.Kind != manifest.KindOther {
 			addObject(file.Path)
 		}
