@@ -170,6 +170,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return g.register(ctx) })
 	go g.clock.Run(ctx)
 	go g.pauses.Run(ctx)
+	go g.versions.RunEviction(ctx)
 	go g.playback.SampleBacklog(ctx)
 	go g.playback.SampleDescriptors(ctx)
 	group.Go(func() error {
@@ -235,6 +236,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	store.SetNodeRefresher(g.nodeWatcher.Refresh)
 	g.versions = versions.NewTable(store, g.reader, limits.versions, registerer)
+	g.versions.Lender = cache
 	g.markers = markers.Attach(store, process.Client)
 	downloads := download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
 	uploader := &ingest.Uploader{

@@ -24,7 +24,7 @@ type memoryLimits struct {
 	reading            int64
 	sending            response.Limits
 	uploads, downloads int64
-	// versions bounds the manifests and placements in use.
+	// versions bounds the open manifests and placements. Those in use may also take half of the cache and of reading.
 	versions int64
 	// mpds bounds the segments that are read to generate MPDs.
 	mpds int64

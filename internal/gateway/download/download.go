@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -33,6 +34,8 @@ type Source struct {
 	// ReadsAhead, unless nil, reports whether Read does its own read-ahead, and should not be called
 	// concurrently. That changes during a download whose reads are the first to show that the disks are slow.
 	ReadsAhead func() bool
+	// HoldCount, unless nil, counts the downloads in progress, which keep Manifest in memory.
+	HoldCount *atomic.Int32
 }
 
 // download is the state of one call of Copy.
@@ -55,7 +58,8 @@ type download struct {
 // Copy writes length bytes of source, from offset.
 func (p *Pool) Copy(ctx context.Context, writer io.Writer, source Source, offset, length int64) error {
 	ctx, cancel := context.WithCancel(ctx)
-	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}, startedAt: time.Now(), unreadBytes: length}
+	d := p.startDownload(ctx, source)
+	d.unreadBytes = length
 	defer d.close()
 	defer cancel()
 	// On saturated disks, a chunk of many objects would take so long that the client gives up.
@@ -77,7 +81,18 @@ func (p *Pool) Copy(ctx context.Context, writer io.Writer, source Source, offset
 	return nil
 }
 
+// startDownload returns a download that the caller must close.
+func (p *Pool) startDownload(ctx context.Context, source Source) *download {
+	if source.HoldCount != nil {
+		source.HoldCount.Add(1)
+	}
+	return &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}, startedAt: time.Now()}
+}
+
 func (d *download) close() {
+	if d.source.HoldCount != nil {
+		d.source.HoldCount.Add(-1)
+	}
 	for _, retained := range d.retained {
 		retained.release()
 	}

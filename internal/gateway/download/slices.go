@@ -10,7 +10,7 @@ import (
 // CopySlices is Copy for parts of objects, such as one file of a package.
 func (p *Pool) CopySlices(ctx context.Context, writer io.Writer, source Source, parts []manifest.Slice) error {
 	source.ReadsAhead = func() bool { return true } // The objects that follow are unrelated, so nothing is loaded ahead.
-	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}}
+	d := p.startDownload(ctx, source)
 	defer d.close()
 	for _, part := range parts {
 		d.unreadBytes += int64(part.Length)

@@ -20,6 +20,9 @@ func (s *Server) admitStart(ctx context.Context, placement *video.Placement) err
 	if s.lacksDescriptors.Load() {
 		return forwarding.RefusalError{Resource: api.ResourceDescriptors}
 	}
+	if s.Versions.IsFull() && !s.Versions.IsOpen(placement.Version) {
+		return forwarding.RefusalError{Resource: api.ResourceGatewayCPU}
+	}
 	hold := s.admission.Admit(placement)
 	if hold == nil {
 		return nil
@@ -37,7 +40,9 @@ func (s *Server) admitStart(ctx context.Context, placement *video.Placement) err
 }
 
 // isFull reports whether this gateway's own resources allow no start.
-func (s *Server) isFull() bool { return s.lacksDescriptors.Load() || s.admission.IsAtGatewayLimit() }
+func (s *Server) isFull() bool {
+	return s.lacksDescriptors.Load() || s.admission.IsAtGatewayLimit() || s.Versions.IsFull()
+}
 
 // refuseStart counts a refusal, and returns its problem.
 func (s *Server) refuseStart(header http.Header, videoID string, lacking api.Resource) error {

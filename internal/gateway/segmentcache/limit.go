@@ -27,7 +27,7 @@ var ImmediateDeadline = time.Unix(0, 0)
 type budget struct {
 	mutex                sync.Mutex
 	maxBytes, limitBytes int64
-	usedBytes            int64
+	usedBytes, lentBytes int64
 	throttledAt          time.Time
 	waiters              []*waiter // the earliest deadline last
 }
@@ -45,8 +45,9 @@ func newBudget(totalBytes int64) *budget {
 
 // tryTake requires the mutex.
 func (b *budget) tryTake(weight int64, deadline time.Time) bool {
-	excessBytes := b.usedBytes + weight - b.limitBytes
-	if b.usedBytes > 0 && excessBytes > 0 && (excessBytes > b.limitBytes/urgentDivisor || time.Until(deadline) > selection.UrgentSlack) {
+	limitBytes := min(b.limitBytes, b.maxBytes-b.lentBytes)
+	excessBytes := b.usedBytes + weight - limitBytes
+	if b.usedBytes > 0 && excessBytes > 0 && (excessBytes > limitBytes/urgentDivisor || time.Until(deadline) > selection.UrgentSlack) {
 		return false
 	}
 	b.usedBytes += weight

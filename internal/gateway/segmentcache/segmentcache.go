@@ -210,10 +210,7 @@ func (c *Cache) CountBytes() int64 {
 }
 
 // CanHold reports whether an object of size bytes fits into the cap.
-func (c *Cache) CanHold(size int) bool { return max(int64(size), minEntryBytes) <= c.maxBytes }
-
-// GetCapacity returns the cap on the cached bytes.
-func (c *Cache) GetCapacity() int64 { return c.maxBytes }
+func (c *Cache) CanHold(size int) bool { return max(int64(size), minEntryBytes) <= c.GetCapacity() }
 
 // IsPopular reports whether key is cached and has had several requests. It does not count as one.
 func (c *Cache) IsPopular(key Key) bool {

@@ -2,6 +2,7 @@ package segmentcache
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +37,8 @@ func (s *slot) getWait(now time.Duration) time.Duration {
 // store is the cached entries. Cache.mutex guards it, and cachedBytes never exceeds maxBytes.
 type store struct {
 	maxBytes, cachedBytes int64
+	// lentBytes is the part of maxBytes that the entries must leave free.
+	lentBytes atomic.Int64
 
 	epoch   time.Time
 	entries map[Key]*Entry
@@ -46,7 +49,10 @@ func (k Key) countBytes() int64 { return max(int64(k.Length), minEntryBytes) }
 
 func (s *store) getTime() time.Duration { return time.Since(s.epoch) }
 
-func (s *store) getFreeBytes() int64 { return s.maxBytes - s.cachedBytes }
+// GetCapacity returns the cap on the cached bytes.
+func (s *store) GetCapacity() int64 { return s.maxBytes - s.lentBytes.Load() }
+
+func (s *store) getFreeBytes() int64 { return s.GetCapacity() - s.cachedBytes }
 
 func (s *store) findSlot(key Key) *slot {
 	if entry := s.entries[key]; entry != nil {
@@ -70,7 +76,7 @@ func (s *store) retain(key Key) *Entry {
 // insert adds candidate, unless its key is present or it would evict an entry that is pinned for longer.
 func (s *store) insert(candidate slot) {
 	entry, size, now := candidate.entry, candidate.entry.key.countBytes(), s.getTime()
-	if size > s.maxBytes || s.entries[entry.key] != nil {
+	if size > s.GetCapacity() || s.entries[entry.key] != nil {
 		return
 	}
 	candidate.requestCount, candidate.countedSince = 1, now

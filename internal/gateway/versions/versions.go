@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
@@ -24,7 +25,8 @@ import (
 )
 
 const (
-	versionOverheadBytes = 1024
+	// versionOverheadBytes covers a placement, its index and the entries of the caches.
+	versionOverheadBytes = 4096
 	// refreshInterval bounds the age of a placement in use if the controller's notice is lost.
 	refreshInterval      = 5 * time.Minute
 	refreshRetryInterval = 2 * time.Second
@@ -47,6 +49,9 @@ type Version struct {
 	Layout      *fetch.Layout
 	EntityTag   []string
 	memoryBytes int64
+	// owner is the entry of the table whose manifest this version shares. It is nil for such an entry.
+	owner     *Version
+	holdCount atomic.Int32 // of the downloads in progress
 	// lookedUpAt precedes the lookup with which the version was opened.
 	lookedUpAt time.Time
 	usedAt     atomic.Int64 // Unix seconds
@@ -81,6 +86,12 @@ type Table struct {
 	reader    *fetch.Reader
 	versions  *otter.Cache[video.Version, *Version]
 	Takedowns *takedown.Monitor
+	// downloads has the manifests that were read for anything but playback. No stream may use their placements.
+	downloads     *otter.Cache[video.Version, *Version]
+	downloadLoads singleflight.Group
+	readManifest  func(context.Context, *video.Placement, fetch.Priority) (*fetch.Layout, error)
+	// Lender may be nil. It must be set before the first version is opened.
+	Lender Lender
 	// Fallback, unless nil, answers lookups without a majority. It must be set before the first one.
 	Fallback kv.Fallback
 	maxBytes int64
@@ -90,12 +101,15 @@ type Table struct {
 	CatalogLookups, manifestReads prometheus.Counter
 
 	evictionMutex  sync.Mutex
-	estimatedBytes int64 // at least the memory of the open versions
+	estimatedBytes int64        // at least the memory of the open versions
+	evictionBytes  int64        // the value of estimatedBytes that causes the next eviction
+	playingBytes   atomic.Int64 // at least the memory of the versions of running streams
 }
 
-// NewTable returns a Table whose versions take about maxBytes at most.
+// NewTable returns a Table whose versions take about maxBytes at most, unless those in use need its Lender.
 func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metrics prometheus.Registerer) *Table {
 	table := &Table{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *Version]{})}
+	table.downloads, table.readManifest = otter.Must(&otter.Options[video.Version, *Version]{}), reader.ReadManifest
 	table.siblings, _ = lru.New[video.Version, video.Version](maxSiblingCount) // The size is positive.
 	table.Takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
 	table.Takedowns.OnLookup = func(placement *video.Placement) {
@@ -208,10 +222,8 @@ func (t *Table) loadShared(ctx context.Context, reference video.Reference, looku
 		}
 		version, err := t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
 		if err == nil {
-			version.memoryBytes = int64(version.Layout.Manifest.EstimateMemory() + 8*len(version.Layout.Offsets) + versionOverheadBytes)
-			version.usedAt.Store(time.Now().Unix())
 			version.lookedUpAt = lookupStartedAt
-			t.addVersionBytes(version.memoryBytes)
+			t.addVersionBytes(version.memoryBytes, true)
 		}
 		return version, err
 	}))
@@ -223,19 +235,27 @@ func (t *Table) loadShared(ctx context.Context, reference video.Reference, looku
 	return version, err
 }
 
-func (t *Table) readVersion(ctx context.Context, placement *video.Placement, priority fetch.Priority) (_ *Version, err error) {
+// newVersion returns a version without a Layout.
+func (t *Table) newVersion(placement *video.Placement) *Version {
 	version := &Version{table: t, EntityTag: []string{placement.GetPublicVersion().FormatEntityTag()}}
 	version.placement.Store(placement)
 	version.refreshAt.Store(getMonotonicNanoseconds(time.Now().Add(refreshInterval)))
+	return version
+}
+
+func (t *Table) readVersion(ctx context.Context, placement *video.Placement, priority fetch.Priority) (_ *Version, err error) {
+	version := t.newVersion(placement)
 	priority.Source = version
 	t.manifestReads.Inc()
 	version.Layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
-		return t.reader.ReadManifest(ctx, placement, priority)
+		return t.readManifest(ctx, placement, priority)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
 	}
 	version.Layout.Encoded = nil
+	version.memoryBytes = int64(version.Layout.Manifest.EstimateMemory() + 8*len(version.Layout.Offsets) + versionOverheadBytes)
+	version.usedAt.Store(time.Now().Unix())
 	return version, nil
 }
 
