@@ -17,6 +17,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // Config configures a Client.
@@ -114,7 +115,7 @@ func IsTransient(err error) bool {
 // delay, and never delays for less than a Retry-After header asks.
 func (c *Client) retry(ctx context.Context, timeout time.Duration, attempt func(gateway string) error) error {
 	delays := backoff.NewExponentialBackOff()
-	delays.InitialInterval, delays.MaxInterval = 100*time.Millisecond, 2*time.Second
+	delays.InitialInterval, delays.MaxInterval, delays.RandomizationFactor = 100*time.Millisecond, 2*time.Second, 0
 	var deadline time.Time
 	for {
 		var err error
@@ -139,7 +140,8 @@ func (c *Client) retry(ctx context.Context, timeout time.Duration, attempt func(
 		if deadline.IsZero() {
 			deadline = time.Now().Add(timeout)
 		}
-		delay := retryAfter + delays.NextBackOff()
+		meanDelay := delays.NextBackOff()
+		delay := retryAfter + meanDelay/2 + wait.DrawJitter(ctx, meanDelay)
 		if delay > time.Until(deadline) {
 			return err
 		}

@@ -80,6 +80,20 @@ Recording them only while a checkpoint was over 5 s old left [a window](bugs/fai
 
 Hides, purges and restrictions of the availability now reach the trash too, so that an undelete does not end them.
 
+## Reproducible schedules
+
+The faults still depended on the order of goroutines, so [a real bug](bugs/failback_undoes_repeated_withdrawal_in_trash.md) failed one seed in 14 of 180 runs. A comparison of the traces of repeated runs showed five sources:
+
+| Source | Replacement |
+| --- | --- |
+| One random source for all requests of a site | Each draw is a hash of the seed, the virtual time, the process and the request. |
+| The jitter of retries in the client, the catalog and the mirror | `wait.WithJitter` gives them the same hash. |
+| Random versions, which order the keys | Seeded ones |
+| Concurrent snapshots of one request, which order the change log | They start 1 ns apart. |
+| Concurrent transfers that compete for a pool | Each starts after a seeded delay. |
+
+`-traces` prints the steps of passing schedules too. Only the order of lines with equal times may differ between two runs.
+
 ## Found on real processes
 
 - One paused gateway delayed takedowns by the client's idle timeout: 30 s for the source's, and over 100 s for the target's. A shorter timeout would cancel slow requests for ever under load, so the calls probe `/healthz` instead. With one gateway of each site paused, a takedown took 4.3 s.

@@ -51,6 +51,8 @@ type Mirror struct {
 	// OnResult receives the outcome of a video, and OnWarning anything else. Both are called concurrently.
 	OnResult  func(id string, outcome Outcome, reason string)
 	OnWarning func(string)
+	// BeforeTransfer, unless nil, may delay the start of a video's transfer. A test orders the concurrent ones with it.
+	BeforeTransfer func(id string)
 
 	// wasComparisonRequested is Compares at the start.
 	wasComparisonRequested bool

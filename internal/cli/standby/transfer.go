@@ -182,7 +182,7 @@ func (s *session) applyBatch(ctx context.Context, ids []string, omitsExisting bo
 	}
 	for index, applied := range results {
 		if applied != nil && applied.result.IsSuperseded { // The later snapshot may have been applied only in part.
-			if !wait.Sleep(ctx, rand.N(checkpointInterval)) {
+			if !wait.Sleep(ctx, wait.DrawJitter(ctx, checkpointInterval)) {
 				return nil, ctx.Err()
 			}
 			repeated, err := s.applyBatch(ctx, ids[index:index+1], omitsExisting)
@@ -253,6 +253,9 @@ func (s *session) runTransfer(ctx context.Context, id string, pending *transfer)
 	s.mutex.Lock()
 	known := pending.appliedSnapshot
 	s.mutex.Unlock()
+	if s.BeforeTransfer != nil {
+		s.BeforeTransfer(id)
+	}
 	for latest := known; ctx.Err() == nil; latest = nil {
 		startedAt := time.Now()
 		err := s.attemptTransfer(ctx, id, pending.lane, latest)
@@ -270,7 +273,7 @@ func (s *session) runTransfer(ctx context.Context, id string, pending *transfer)
 		if isFinished {
 			return nil
 		} else if err != nil && !errors.Is(err, errHasMoreVersions) {
-			wait.Sleep(ctx, delay/2+rand.N(delay/2))
+			wait.Sleep(ctx, delay/2+wait.DrawJitter(ctx, delay/2))
 		}
 	}
 	return nil

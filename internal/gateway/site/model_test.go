@@ -47,8 +47,9 @@ type period struct {
 // simulation runs the real mirror between two catalogs, in virtual time.
 type simulation struct {
 	*testing.T
+	lifetime         context.Context //nolint:containedctx // It replaces that of T.
 	ids              []string
-	random           *lockedRandom
+	random           seededRandom
 	primary, standby *modelSite
 	mirrors          sync.WaitGroup
 	stopMirrors      context.CancelFunc
@@ -63,10 +64,13 @@ type simulation struct {
 	trace     []string
 }
 
+// Context has the seeded jitter of the retries.
+func (s *simulation) Context() context.Context { return s.lifetime }
+
 func (s *simulation) logStep(format string, arguments ...any) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.trace = append(s.trace, time.Now().Format("04:05.000 ")+fmt.Sprintf(format, arguments...))
+	s.trace = append(s.trace, time.Now().Format("04:05.000000 ")+fmt.Sprintf(format, arguments...))
 }
 
 // startMirrors replaces the running processes, whose requests may still arrive.
@@ -75,20 +79,23 @@ func (s *simulation) startMirrors(processCount uint64) {
 	s.mirrors.Wait()
 	ctx, cancel := context.WithCancel(s.Context())
 	s.stopMirrors = cancel
+	target := s.standby
 	for index := range processCount {
 		mirror := &standby.Mirror{
 			Source: s.primary.remote, Target: s.standby.remote, Parallel: 2, ShardIndex: index, ShardCount: processCount, Follows: true,
 			MaxPendingCount: s.maxPendingCount, OnWarning: func(string) {},
+			BeforeTransfer: func(id string) { time.Sleep(target.deriveRandom("transfer", id).drawDuration(10 * time.Millisecond)) },
 			OnResult: func(id string, outcome standby.Outcome, reason string) {
 				s.logStep("mirror: %s %s %s", outcome, id, reason)
 			},
 		}
 		s.mirrors.Go(func() {
-			if _, err := mirror.Run(ctx); err != nil {
+			if _, err := mirror.Run(context.WithValue(ctx, processKey{}, index)); err != nil {
 				assert.ErrorContains(s, err, "has been promoted")
 			}
 		})
 	}
+	synctest.Wait() // Their first requests precede the next fault.
 }
 
 func (s *simulation) readPermissions(site *modelSite, id string) permissions {
@@ -182,11 +189,12 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 	if draw := s.random.drawIndex(1 << 30); len(retained) > 0 {
 		retained[0] = retained[draw%len(retained)]
 	}
-	retained = append(retained, *catalogtest.NewRecord(id, 1))
+	retained = append(retained, video.Record{ID: id, Version: video.Version{1}})
 	filePath := filePaths[s.random.drawIndex(len(filePaths))]
 	switch kind {
 	case "upload":
 		record := catalogtest.NewRecord(id, 1)
+		site.deriveRandom("upload", id, len(s.uploads[id])).fillBytes(record.Version[:])
 		record.CreatedAt, record.FragmentBytes = store.Now().UTC(), []int64{1000, 38 << 20}[s.random.drawIndex(2)]
 		if err = store.BeginUpload(ctx, record.Reference(), record.Homes[:]); err == nil {
 			_, err = store.CommitUploadWithOptions(ctx, record, catalog.CommitOptions{RetainReplacedFor: retention, PublicPatterns: filePaths[:s.random.drawIndex(3)]})
@@ -334,9 +342,10 @@ func (s *simulation) failOver(processCount uint64) {
 
 // newSimulation gives the clients a random source of their own, so that the order of the mirror's goroutines does not change their writes.
 func newSimulation(t *testing.T, seed uint64, ids []string) *simulation {
+	primary, standby := startModelSite(t, "first", 2, seed), startModelSite(t, "second", 1, seed)
 	return &simulation{
-		T: t, ids: ids, random: newLockedRandom(seed, 0), stopMirrors: func() {}, uploads: map[string][]*video.Record{}, timelines: map[string][]*period{},
-		primary: startModelSite(t, "first", 2, newLockedRandom(seed, 1)), standby: startModelSite(t, "second", 1, newLockedRandom(seed, 2)),
+		T: t, lifetime: primary.lifetime, ids: ids, random: newSeededRandom(seed, 0), stopMirrors: func() {}, uploads: map[string][]*video.Record{}, timelines: map[string][]*period{},
+		primary: primary, standby: standby,
 	}
 }
 
@@ -354,6 +363,7 @@ func TestSeededSchedulesWithFailovers(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, processCount := newSimulation(t, seed, videoIDs), 1+seed%2
 				defer s.stop()
+				s.primary.staggersSnapshots, s.standby.staggersSnapshots = true, true
 				s.maxPendingCount = int(seed / 2 % 2)
 				s.runWrites(8, processCount)
 				s.startMirrors(processCount)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -35,24 +38,31 @@ import (
 
 const retention = 24 * time.Hour
 
-// lockedRandom is a seeded source for concurrent use.
-type lockedRandom struct {
-	mutex  sync.Mutex
-	source *rand.Rand
+// seededRandom is the source of one goroutine.
+type seededRandom struct{ source *rand.Rand }
+
+func newSeededRandom(seed, stream uint64) seededRandom {
+	return seededRandom{rand.New(rand.NewPCG(seed, stream))}
 }
 
-func newLockedRandom(seed, stream uint64) *lockedRandom {
-	return &lockedRandom{source: rand.New(rand.NewPCG(seed, stream))}
-}
+func (r seededRandom) drawIndex(count int) int { return r.source.IntN(count) }
 
-func (r *lockedRandom) drawIndex(count int) int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.source.IntN(count)
-}
-
-func (r *lockedRandom) drawDuration(limit time.Duration) time.Duration {
+func (r seededRandom) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(r.drawIndex(int(limit/time.Microsecond))) * time.Microsecond
+}
+
+func (r seededRandom) fillBytes(destination []byte) {
+	for index := range destination {
+		destination[index] = byte(r.source.Uint32())
+	}
+}
+
+// processKey has the index of the mirror process that a context belongs to.
+type processKey struct{}
+
+// deriveRandom returns a source that depends only on the seed, the site, the virtual time and event, not on the order of goroutines.
+func (s *modelSite) deriveRandom(event ...any) seededRandom {
+	return newSeededRandom(s.seed, xxh3.HashString(fmt.Sprintln(s.name, time.Now().UnixNano(), event)))
 }
 
 // modelSite is a catalog with the real handlers of a mirror, but without storage nodes: a version's bytes are its record.
@@ -61,8 +71,11 @@ type modelSite struct {
 	mux *http.ServeMux
 	// local reaches it without faults, and remote through RoundTrip.
 	local, remote   *client.Client
-	random          *lockedRandom
+	name            string
+	seed            uint64
 	isFaulty, isCut atomic.Bool
+	// staggersSnapshots starts those of one request 1 ns apart, so that their commits have a reproducible order.
+	staggersSnapshots bool
 	// lostVersions has the keys of type video.Reference whose fragments are gone.
 	lostVersions    sync.Map
 	delayedRequests sync.WaitGroup
@@ -80,20 +93,21 @@ func (d directTransport) RoundTrip(request *http.Request) (*http.Response, error
 	return recorder.Result(), nil
 }
 
-func startModelSite(t *testing.T, name string, shardCount int, random *lockedRandom) *modelSite {
+func startModelSite(t *testing.T, name string, shardCount int, seed uint64) *modelSite {
+	s := &modelSite{mux: http.NewServeMux(), name: name, seed: seed}
+	s.lifetime = wait.WithJitter(t.Context(), func(limit time.Duration) time.Duration { return s.deriveRandom("jitter").drawDuration(limit) })
 	store := memoryetcd.Start(t, shardCount).Connect()
 	store.SetTrashRetention(retention)
-	store.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error {
-		time.Sleep(random.drawDuration(20 * time.Millisecond))
+	store.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+		time.Sleep(s.deriveRandom("markers", batch.VideoID).drawDuration(20 * time.Millisecond))
 		return nil
 	})
 	videos := &service.Service{Config: service.Config{Uploader: &ingest.Uploader{RetainReplacedFor: retention}}}
-	s := &modelSite{mux: http.NewServeMux(), random: random, lifetime: t.Context()}
 	s.Server = &Server{Monitor: NewMonitor(store, name, prometheus.NewRegistry()), Videos: videos, GetSigningKeys: func() signing.Keys { return signing.Keys{"key"} }}
 	for pattern, handler := range map[string]httpio.HandlerFunc{
 		"GET /v1/site":          func(writer http.ResponseWriter, request *http.Request) error { return s.GetSite(writer, request, true) },
 		"POST /v1/site/promote": s.Promote, "POST /v1/site/demote": s.Demote, "PUT /v1/mirror/progress": s.PutProgress,
-		"GET /v1/mirror/snapshots": s.getSnapshots, "POST /v1/mirror/snapshots": s.ApplySnapshots,
+		"GET /v1/mirror/snapshots": s.getSnapshots, "POST /v1/mirror/snapshots": s.applySnapshots,
 		"GET /v1/videos/{id}/mirror": func(writer http.ResponseWriter, request *http.Request) error {
 			return s.GetMirrorState(writer, request, request.PathValue("id"))
 		},
@@ -132,13 +146,14 @@ func (s *modelSite) RoundTrip(request *http.Request) (*http.Response, error) {
 		delivered.Body = io.NopCloser(bytes.NewReader(body))
 		return directTransport{s.mux}.RoundTrip(delivered)
 	}
-	fault := 100
+	fault, random := 100, s.deriveRandom(request.Context().Value(processKey{}), request.Method, request.URL.Path, request.URL.Query()["id"])
 	if s.isFaulty.Load() {
-		fault = s.random.drawIndex(100)
+		fault = random.drawIndex(100)
 	}
 	if fault < 6 || s.isCut.Load() && request.Method != http.MethodGet {
+		delays := newSeededRandom(s.seed, random.source.Uint64())
 		s.delayedRequests.Go(func() {
-			for wait.Sleep(s.lifetime, s.random.drawDuration(20*time.Second)) && s.isCut.Load() {
+			for wait.Sleep(s.lifetime, delays.drawDuration(20*time.Second)) && s.isCut.Load() {
 				continue
 			}
 			if response, err := deliver(); err == nil {
@@ -146,14 +161,14 @@ func (s *modelSite) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 		})
 	}
-	if !wait.Sleep(request.Context(), s.random.drawDuration(80*time.Millisecond)) || fault < 4 || s.isCut.Load() {
+	if !wait.Sleep(request.Context(), random.drawDuration(80*time.Millisecond)) || fault < 4 || s.isCut.Load() {
 		return nil, errLinkFault
 	}
 	response, err := deliver()
 	if fault >= 6 && fault < 10 {
-		wait.Sleep(request.Context(), s.random.drawDuration(5*time.Second))
+		wait.Sleep(request.Context(), random.drawDuration(5*time.Second))
 	}
-	if !wait.Sleep(request.Context(), s.random.drawDuration(80*time.Millisecond)) || fault >= 10 && fault < 13 {
+	if !wait.Sleep(request.Context(), random.drawDuration(80*time.Millisecond)) || fault >= 10 && fault < 13 {
 		return nil, errLinkFault
 	}
 	return response, err
@@ -173,6 +188,45 @@ func (s *modelSite) getSnapshots(writer http.ResponseWriter, request *http.Reque
 		}
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+func (s *modelSite) applySnapshots(writer http.ResponseWriter, request *http.Request) error {
+	if !s.staggersSnapshots {
+		return s.ApplySnapshots(writer, request)
+	}
+	var list api.SnapshotList
+	if err := json.NewDecoder(request.Body).Decode(&list); err != nil {
+		return err
+	}
+	results := make([]api.SnapshotResult, len(list.Snapshots))
+	var writes errgroup.Group
+	for index := range list.Snapshots {
+		writes.Go(func() (err error) {
+			time.Sleep(time.Duration(index))
+			single := list
+			single.Snapshots = list.Snapshots[index : index+1]
+			results[index], err = s.applySingleSnapshot(request.Context(), &single)
+			return err
+		})
+	}
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	return httpio.WriteJSON(writer, http.StatusOK, api.SnapshotResultList{Results: results})
+}
+
+func (s *modelSite) applySingleSnapshot(ctx context.Context, list *api.SnapshotList) (result api.SnapshotResult, _ error) {
+	body, err := json.Marshal(list)
+	if err != nil {
+		return result, err
+	}
+	recorder, response := httptest.NewRecorder(), api.SnapshotResultList{}
+	if err := s.ApplySnapshots(recorder, httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body))); err != nil {
+		return result, err
+	} else if err := json.Unmarshal(recorder.Body.Bytes(), &response); err != nil {
+		return result, err
+	}
+	return response.Results[0], nil
 }
 
 func (s *modelSite) listChanges(writer http.ResponseWriter, request *http.Request) error {
@@ -222,7 +276,7 @@ func (s *modelSite) sendRecord(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	} else if placement.FragmentBytes > 1<<20 {
-		wait.Sleep(request.Context(), s.random.drawDuration(4*time.Second))
+		wait.Sleep(request.Context(), s.deriveRandom("send", placement.ID).drawDuration(4*time.Second))
 	}
 	return httpio.WriteJSON(writer, http.StatusOK, encodeChecked(placement.Record))
 }
@@ -251,5 +305,6 @@ func (s *modelSite) receiveRecord(writer http.ResponseWriter, request *http.Requ
 func (s *modelSite) beginCopy(ctx context.Context, source *video.Record) (*video.Record, error) {
 	sibling := catalogtest.NewRecord(source.ID, 1)
 	sibling.Version, sibling.Origin, sibling.CreatedAt, sibling.FragmentBytes = source.Version.NewSibling(), source.GetPublicVersion(), time.Time{}, source.FragmentBytes
+	s.deriveRandom("copy", source.Version).fillBytes(sibling.Version[video.SiblingPrefixBytes:])
 	return sibling, s.catalog.BeginUpload(ctx, sibling.Reference(), sibling.Homes[:])
 }

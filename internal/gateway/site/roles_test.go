@@ -84,7 +84,7 @@ func TestMirrorFillsAStandbyThatIsInstalledAgain(t *testing.T) {
 				mirror.Target = target
 				s.followInBackground(mirror)
 				time.Sleep(20*time.Second + time.Duration(delay)*130*time.Millisecond)
-				if s.standby = startModelSite(t, "second", 1, s.standby.random); isDemoted {
+				if s.standby = startModelSite(t, "second", 1, s.standby.seed); isDemoted {
 					s.demoteSite(s.standby, api.StandbyUpdate{IsMerged: true})
 				}
 				address.Store(s.standby)

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -109,7 +108,7 @@ func (s *Shard) Update(ctx context.Context, prepare func(context.Context) (*Chan
 		if err != nil && !errors.Is(err, ErrUnavailable) {
 			return fmt.Errorf("write to catalog shard %d: %w", s.Index, err)
 		}
-		if !wait.Sleep(ctx, delay+rand.N(delay)) {
+		if !wait.Sleep(ctx, delay+wait.DrawJitter(ctx, delay)) {
 			return s.members.newUnavailableError(ctx.Err())
 		}
 	}

@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -17,6 +18,21 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	case <-time.After(duration):
 		return true
 	}
+}
+
+type jitterKey struct{}
+
+// WithJitter makes DrawJitter call draw, so that a simulation is reproducible.
+func WithJitter(ctx context.Context, draw func(limit time.Duration) time.Duration) context.Context {
+	return context.WithValue(ctx, jitterKey{}, draw)
+}
+
+// DrawJitter returns a random duration below limit, which must be positive.
+func DrawJitter(ctx context.Context, limit time.Duration) time.Duration {
+	if draw, found := ctx.Value(jitterKey{}).(func(time.Duration) time.Duration); found {
+		return draw(limit)
+	}
+	return rand.N(limit)
 }
 
 // Repeat calls task at once and then every interval, until ctx ends.
