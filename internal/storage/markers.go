@@ -27,6 +27,7 @@ func (s *server) handleMarkerProcedures() {
 	})
 	handleProcedure(s, control.WriteMarkers, s.markers.WriteMarkers)
 	handleProcedure(s, control.ListMarkers, s.markers.ListMarkers)
+	handleProcedure(s, control.GetSiteList, s.markers.GetSiteList)
 	handleProcedure(s, control.ListRemovals, s.listRemovals)
 	handleProcedure(s, control.NotifyDrained, s.handleDrainedNotice)
 	handleProcedure(s, control.WriteRoster, s.markers.WriteRoster)

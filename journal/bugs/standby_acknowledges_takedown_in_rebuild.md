@@ -6,10 +6,13 @@
 
 **Cause.** The catalog does not know its role until the rebuild ends, and accepts every takedown meanwhile.
 
-**Fix.** The gateway applies the last role that it has read, or else that of the backup.
+**Fix.** The gateway applies the last role that it has read. One that starts during the rebuild asks all storage nodes for their latest marker of the role, and takes the later of that and the backup's.
+A node scans its logs once, at the first such request. If fewer than 5 nodes answer, the takedown gets 503 before its commit, because a pending one would take effect later.
 
-**Test.** `TestStandbyRecoversLostVersionsAndItsCatalog`.
+**Test.** `TestStandbyRecoversLostVersionsAndItsCatalog`, `TestStandbyRefusesTakedownsDuringARebuildWithoutABackup`, and `TestSiteListIsTheLatestOfTheLogsAndOfLaterWrites`.
 
-**Cost.** A gateway that starts during a restore refuses takedowns if the backup precedes the site's promotion.
+**Cost.** On such a gateway, a takedown calls every storage node, and waits up to 2 s for one that hangs. A promoted site refuses takedowns while only nodes that missed its promotion are up.
 
-**Still open:** a gateway that starts during a rebuild without a backup knows no role, and accepts them. Refusing would end the takedowns of every primary in that state. `TestStandbyRefusesTakedownsDuringARebuildWithoutABackup` is expected to fail.
+**Still open:** a takedown is accepted until one node has found the marker, which nodes of v0.8.0 never do. A node answers after 1 s even if its scan has not ended, because waiting would delay the takedowns of every primary.
+
+**What failed.** `ListMarkers` has the role too, but each call replaces the snapshot that the rebuild is reading.

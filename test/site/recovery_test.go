@@ -84,7 +84,5 @@ func TestStandbyRefusesTakedownsDuringARebuildWithoutABackup(t *testing.T) {
 	primary, standby := startSites(t, localcluster.Config{})
 	primary.uploadPackage("film")
 	primary.requireCommand(standby.listMirrorArguments()...)
-	if standby.deleteDuringRebuild("film", "") == nil {
-		t.Skip("known issue standby_acknowledges_takedown_in_rebuild: the standby has acknowledged a delete that its mirror will undo")
-	}
+	require.ErrorContains(t, standby.deleteDuringRebuild("film", ""), "this cluster is a standby")
 }

@@ -2,13 +2,16 @@ package restapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
+	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/site"
 	"github.com/sovira/vodstore/internal/gateway/tus"
@@ -26,7 +29,15 @@ var unauditedPatterns = []string{"PUT /v1/mirror/progress", "POST /v1/mirror/sna
 // NewSiteServer returns the value for Site, which must be set before NewHandler.
 func (s *Server) NewSiteServer() *site.Server {
 	metrics := prometheus.WrapRegistererWithPrefix("vodstore_gateway_", s.Node.Metrics)
-	return &site.Server{Monitor: site.NewMonitor(s.Catalog, s.Node.Credentials.ClusterID, metrics), Videos: s.Videos, GetSigningKeys: func() signing.Keys { return s.Secrets.Load().SigningKeys }}
+	monitor := site.NewMonitor(s.Catalog, s.Node.Credentials.ClusterID, metrics)
+	monitor.FindSiteList = func(ctx context.Context) (*video.DenyList, error) {
+		nodes, err := s.Catalog.ListNodes(ctx) // The gateway's table may lack those that have just registered.
+		if err != nil {
+			return nil, err
+		}
+		return markerquorum.FindSiteList(ctx, s.Node.Client, nodes)
+	}
+	return &site.Server{Monitor: monitor, Videos: s.Videos, GetSigningKeys: func() signing.Keys { return s.Secrets.Load().SigningKeys }}
 }
 
 func (s *Server) addSiteRoutes(mux *http.ServeMux) {

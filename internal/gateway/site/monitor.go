@@ -13,8 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/registry"
@@ -34,6 +36,10 @@ const (
 
 // Monitor follows the role of the cluster, and the lease of a standby. It keeps the last state while the catalog is unavailable.
 type Monitor struct {
+	// FindSiteList returns the latest deny list with a video.Site that the storage nodes have, or nil. CheckWritable needs it.
+	FindSiteList  func(context.Context) (*video.DenyList, error)
+	siteListReads singleflight.Group
+
 	catalog   *catalog.Catalog
 	clusterID string
 	known     atomic.Pointer[knownState]
@@ -188,7 +194,7 @@ func (m *Monitor) updateLease(known *knownState) context.Context {
 }
 
 // CheckWritable refuses a write that the catalog would refuse later. During a rebuild, in which the catalog
-// accepts every takedown, it applies the last role that the gateway has read, or else that of the backup.
+// accepts every takedown, it applies the last role that the gateway has read, or else the later of those of the backup and of the markers.
 func (m *Monitor) CheckWritable(ctx context.Context) error {
 	known := m.known.Load()
 	if known != nil && !known.IsStandby {
@@ -202,8 +208,8 @@ func (m *Monitor) CheckWritable(ctx context.Context) error {
 	case known != nil:
 		isStandby = true
 	default:
-		restored, err := m.catalog.GetRestoredSite(ctx)
-		if isStandby = restored.IsStandby; err != nil {
+		recovered, err := m.findRecoveredSite(ctx)
+		if isStandby = recovered.IsStandby; err != nil {
 			return err
 		}
 	}
@@ -211,6 +217,19 @@ func (m *Monitor) CheckWritable(ctx context.Context) error {
 		return catalog.ErrStandby
 	}
 	return nil
+}
+
+// findRecoveredSite returns the role that the rebuild will find, as far as the storage nodes answer.
+func (m *Monitor) findRecoveredSite(ctx context.Context) (video.Site, error) {
+	restored, err := m.catalog.GetRestoredSite(ctx)
+	if err != nil {
+		return video.Site{}, err
+	}
+	shared, err, _ := m.siteListReads.Do("", func() (any, error) { return m.FindSiteList(context.WithoutCancel(ctx)) })
+	if list, _ := shared.(*video.DenyList); list != nil && list.Sequence > restored.Revision {
+		return *list.Site, nil
+	}
+	return restored.Site, err
 }
 
 // AddLeaseGate refuses the requests of viewers, and ends their responses, while a standby's lease has ended.

@@ -20,6 +20,15 @@ const (
 // RequestAudit makes the leading controller audit all storage nodes at once.
 const RequestAudit Procedure[Empty, Empty] = "/vodstore.v1.Controller/RequestAudit"
 
+// GetSiteList tells a gateway the site's role while the catalog is rebuilt. v0.8.0 lacks it.
+const GetSiteList Procedure[Empty, SiteList] = "/vodstore.v1.Storage/GetSiteList"
+
+// MaxSiteListWait bounds the wait of GetSiteList for the first scan of the logs. It then answers with the markers that it has read.
+const MaxSiteListWait = time.Second
+
+// SiteList has the latest deny list with a video.Site among a node's markers, or nil.
+type SiteList struct{ Latest *video.DenyList }
+
 // WriteMarkersRequest appends markers to the node's logs.
 type WriteMarkersRequest struct {
 	Markers []video.Marker

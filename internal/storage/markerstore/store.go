@@ -57,6 +57,7 @@ type Store struct {
 	snapshot        *snapshot
 	removals        recentRemovals
 	writes          recentWrites
+	site            siteList
 	commits         lastCommits
 	commitFileLocks []sync.Mutex
 	clusterTime     atomic.Int64              // of the controller's last poll, in Unix seconds
@@ -68,6 +69,7 @@ func New(config Config) *Store {
 	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1), removals: recentRemovals{completeSince: time.Now(), logRequests: make(chan struct{}, 1)}}
 	store.writes.current, store.writes.completeSince, store.writes.currentSince = map[uint64]lastWrite{}, time.Now(), time.Now()
 	store.commits.shards, store.commitFileLocks = make([]control.Commit, config.ShardCount), make([]sync.Mutex, len(config.Directories))
+	store.site.scanned = make(chan struct{})
 	for _, directory := range config.Directories {
 		store.logs = append(store.logs, markerlog.New(directory))
 	}
@@ -110,6 +112,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		}
 		marker.WrittenAt, marker.Incarnation = max(s.getLatestTime(), getEventTime(&marker)), incarnation
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
+		s.site.addMarker(&marker)
 	}
 	if !request.IsRepeated {
 		s.removals.addMarkers(request.Markers)
