@@ -648,6 +648,7 @@ paths:
                   - type: object
                     properties:
                       versions: {type: array, items: {type: string}, description: The current and the replaced versions.}
+                      purged_versions: {type: array, items: {type: string}, description: Those destroyed before their expiry in the last 90 days. Only the first 20 digits are equal on all sites.}
                       orders:
                         type: object
                         description: Decimal numbers that increase with each change of their kind.

@@ -42,8 +42,10 @@ type HideEntry struct {
 type StoredRestrictions struct {
 	Restrictions
 	// Versions are the current and the replaced ones. Any other is deleted, purged or expired.
-	Versions []string          `json:"versions,omitempty"`
-	Orders   RestrictionOrders `json:"orders,omitzero"`
+	Versions []string `json:"versions,omitempty"`
+	// PurgedVersions were destroyed before their expiry. Compare only their first 10 bytes, which the copies of all sites share.
+	PurgedVersions []string          `json:"purged_versions,omitempty"`
+	Orders         RestrictionOrders `json:"orders,omitzero"`
 	// IsDeleteRestored means that only a restore has deleted the video.
 	IsDeleteRestored bool `json:"delete_restored,omitempty"`
 }

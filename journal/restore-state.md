@@ -8,6 +8,7 @@ content. Both sides now record the missing facts.
 | --- | --- | --- |
 | A record of the export | `orders`: the source's orders of the delete, the availability and the hides | An equal takedown with another order is new. |
 | A record of the export | `history`: the SHA-256 of up to 1,000 replaced and 1,000 deleted versions | A delete covers the copy of an earlier restore. |
+| A record of the export | `history.purged`: the SHA-256 of purged versions | A restore purges the copy of an earlier one. |
 | The ID's deny list | A digest each of the restored availability and hides, and the export's order of the restored delete | A client's later publish or undelete stands. |
 | The ID's deny list | The cluster's order of the restore's delete, and whether that delete is pending | A later record supersedes only that delete, and the next run completes a failed one. |
 | The ID's deny list | The period before the restore's upload, which overwrites it | An interrupted `--replace` keeps the cluster's period. |

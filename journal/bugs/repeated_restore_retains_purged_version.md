@@ -1,14 +1,21 @@
 # A repeated restore retains a version that the source has purged
 
-**Status:** Open.
-
 **Found by:** A review of the fix of [the deleted predecessor](repeated_restore_keeps_deleted_predecessor.md).
 
-**Symptom:** After a restore, the source replaces a video and purges its earlier version. `import --replace` retains that
-version in the new cluster, as any upload does. Run `vodstore purge` there too.
+**Symptom:** After a restore, the source replaced a video and purged its earlier version. `import --replace` retained that
+version in the new cluster, as any upload does.
 
-**Cause:** A record's `history` does not distinguish a purged version from a replaced or expired one.
+**Cause:** A record's `history` did not distinguish a purged version from a replaced or expired one.
 
-**Attempt:** None. A fix needs the purges in the record, and a restore that may destroy versions.
+**Fix:** The restrictions of an ID list its purged versions. The record keeps the SHA-256 of each exported version that the
+source retains, and lists it as purged once the source does, unless another version has that content. A restore purges the
+retained versions with those digests, and fails for the video if its token lacks the scope `erase`.
 
-**Test:** The subtest `purge` of `TestRepeatedRestoreAfterPurgeAndFailover` is an expected failure.
+**Test:** `TestRepeatedRestoreFollowsTheExport` and `TestRepeatedRestoreAfterPurgeAndFailover`.
+
+**Cost:** One more write of the record after a purge, and one listing in each restore of such a video. Two new fields of
+`history`, which v0.8.0 ignores.
+
+**What failed:** Taking every version that the source lacks for purged would also cover a purge after the expiry, which has
+no record. It was rejected: after a take-over the source has no replaced version, so a restore would destroy those that
+nobody has purged. In that case the restored copy still ends only with its own retention.

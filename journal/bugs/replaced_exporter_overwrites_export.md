@@ -18,3 +18,7 @@ checkpoint names its cluster, and another ignores it.
 next read leaves no conflict.
 
 **What failed:** Conditional writes were rejected without a trial, because a server that ignores them would look safe.
+
+**Still open:** The subtest `before the former exporter has read the owner again` is an expected failure. A mark before each
+write would outlast the kill, but nobody can tell when its write has arrived, so a destroyed site's marks would fail every
+later restore. Comparing the modification times of a record and of the take-over would fail the restore of a copied bucket.

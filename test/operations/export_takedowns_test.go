@@ -110,6 +110,7 @@ func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
 	}
 	runSubtest("a later record supersedes only a restored delete", testLaterRecordSupersedesDelete)
 	runSubtest("a delete covers earlier versions", testDeleteCoversEarlierVersions)
+	runSubtest("a purge reaches the version of an earlier restore", testPurgeReachesRestoredVersions)
 	runSubtest("a failed delete is completed", testFailedDeleteIsCompleted)
 	runSubtest("each takedown applies once", testEachTakedownAppliesOnce)
 	runSubtest("a deleted video that was never stored leaves no availability", testUnstoredVideoLeavesNoAvailability)
@@ -173,6 +174,34 @@ func testDeleteCoversEarlierVersions(t *testing.T, f *exportFixture) {
 	f.run(f.target, 0, "omitted\toverwritten", "import", exportURL, "--replace")
 	f.requireAbsentVideos("old-record")
 	require.Equal(t, "overwritten: available\n", f.target.requireSuccess(t, "availability", "overwritten"))
+}
+
+func testPurgeReachesRestoredVersions(t *testing.T, f *exportFixture) {
+	expectedCounts := map[string]int{"purged-early": 1, "purged-late": 1, "unpurged": 2, "uploaded-again": 2}
+	for id := range expectedCounts {
+		f.upload(id, generateClip(1), client.UploadOptions{})
+	}
+	f.repeatRestore("--replace")
+	for id := range expectedCounts {
+		f.upload(id, generateClip(2), client.UploadOptions{})
+	}
+	f.source.requireSuccess(t, "purge", "purged-early")
+	f.source.requireSuccess(t, "purge", "uploaded-again")
+	f.upload("uploaded-again", generateClip(1), client.UploadOptions{})
+	f.mirror("0 failed")
+	f.upload("uploaded-again", generateClip(3), client.UploadOptions{})
+	f.repeatRestore("--replace")
+	f.source.requireSuccess(t, "purge", "purged-late")
+	f.repeatRestore("--replace", "--dry-run")
+	list, err := f.target.client.ListVersions(t.Context(), "purged-late")
+	require.NoError(t, err)
+	require.Len(t, list.Versions, 2, "after a dry run")
+	f.repeatRestore("--replace")
+	for id, expectedCount := range expectedCounts {
+		list, err := f.target.client.ListVersions(t.Context(), id)
+		require.NoError(t, err)
+		require.Len(t, list.Versions, expectedCount, id)
+	}
 }
 
 func testUnstoredVideoLeavesNoAvailability(t *testing.T, f *exportFixture) {
@@ -248,6 +277,19 @@ func testEachTakedownAppliesOnce(t *testing.T, f *exportFixture) {
 	require.Len(t, f.getHides(f.target, "package"), 1)
 }
 
+// pauseNextRequest closes hasArrived at the next request with method and pathSuffix, which then waits until mayContinue is closed.
+func (f *exportFixture) pauseNextRequest(method, pathSuffix string) (hasArrived, mayContinue chan struct{}) {
+	hasArrived, mayContinue = make(chan struct{}), make(chan struct{})
+	f.beforeRequest.Store(new(func(request *http.Request) {
+		if request.Method == method && strings.HasSuffix(request.URL.Path, pathSuffix) {
+			f.beforeRequest.Store(nil)
+			close(hasArrived)
+			<-mayContinue
+		}
+	}))
+	return hasArrived, mayContinue
+}
+
 func TestDelayedWriteOfAFormerExporterIsReportedAndRepaired(t *testing.T) {
 	t.Parallel()
 	f := startExportFixture(t)
@@ -258,14 +300,7 @@ func TestDelayedWriteOfAFormerExporterIsReportedAndRepaired(t *testing.T) {
 	_, err := f.target.client.Upload(t.Context(), "film", bytes.NewReader(content), int64(len(content)), client.UploadOptions{})
 	require.NoError(t, err)
 
-	isWriting, mayWrite := make(chan struct{}), make(chan struct{})
-	f.beforeRequest.Store(new(func(request *http.Request) {
-		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/film.json") {
-			f.beforeRequest.Store(nil)
-			close(isWriting)
-			<-mayWrite
-		}
-	}))
+	isWriting, mayWrite := f.pauseNextRequest(http.MethodPut, "/film.json")
 	var formerExporter sync.WaitGroup
 	formerExporter.Go(func() {
 		result := f.source.runCommand(t, nil, "mirror", "--follow", "--to="+exportURL, "--endpoint="+f.endpoint)
@@ -273,7 +308,15 @@ func TestDelayedWriteOfAFormerExporterIsReportedAndRepaired(t *testing.T) {
 	})
 	<-isWriting
 	result := f.target.runCommand(t, nil, "mirror", "--take-over", "--to="+exportURL, "--endpoint="+f.endpoint)
+	isChecking, mayCheck := f.pauseNextRequest(http.MethodGet, "/vodstore-export.json")
 	close(mayWrite)
+	<-isChecking
+	t.Run("before the former exporter has read the owner again", func(t *testing.T) {
+		if f.target.runCommand(t, nil, "mirror", "verify", "--to="+exportURL, "--endpoint="+f.endpoint).exitCode == 0 {
+			t.Skip("known issue replaced_exporter_overwrites_export: verify accepts the outdated record")
+		}
+	})
+	close(mayCheck)
 	formerExporter.Wait()
 	require.Zero(t, result.exitCode, result.stderr)
 

@@ -38,16 +38,53 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 		return outcomeFailed, err
 	}
 	v := &videoRestore{Restore: r, exported: exported, stored: stored, applied: restrictions.Restored}
-	isDeleted := !exported.DeletedAt.IsZero() || command.WasDeleted(lookupErr) && !restrictions.IsDeleteRestored
+	result, err := v.applyRecord(ctx, &restrictions, command.WasDeleted(lookupErr))
+	hasPurged, purgeErr := v.purgeVersions(ctx)
+	switch {
+	case purgeErr != nil && result == outcomeFailed:
+		return outcomeFailed, errors.Join(err, purgeErr)
+	case purgeErr != nil:
+		return outcomeFailed, purgeErr
+	case hasPurged && result == outcomeUnchanged:
+		return outcomeUpdated, err
+	}
+	return result, err
+}
+
+// purgeVersions destroys the retained versions whose content the source has purged.
+func (v *videoRestore) purgeVersions(ctx context.Context) (hasPurged bool, _ error) {
+	if v.stored == nil || len(v.exported.History.Purged) == 0 {
+		return false, nil
+	}
+	list, err := v.Client.ListVersions(ctx, v.exported.ID)
+	if err != nil {
+		return false, fmt.Errorf("list the versions, because the source has purged one: %w", err)
+	}
+	for _, version := range list.Versions {
+		if version.Current || !slices.Contains(v.exported.History.Purged, version.SHA256) {
+			continue
+		} else if hasPurged = true; v.IsDryRun {
+			break
+		} else if _, err := v.Client.PurgeVersion(ctx, v.exported.ID, version.Version); err != nil {
+			return false, fmt.Errorf("purge version %s, which the source has purged: %w", version.Version, err)
+		}
+	}
+	return hasPurged, nil
+}
+
+// applyRecord takes the restrictions of the ID in the cluster, and whether that has deleted its video.
+func (v *videoRestore) applyRecord(ctx context.Context, restrictions *api.StoredRestrictions, wasDeleted bool) (outcome, error) {
+	exported, stored := v.exported, v.stored
+	isDeleted := !exported.DeletedAt.IsZero() || wasDeleted && !restrictions.IsDeleteRestored
 	if order := exported.Orders.Availability; !isDeleted && restrictions.IsDeleteRestored && order > 0 && order < v.applied.DeleteOrder {
-		if isDeleted = true; !r.IncludesDeleted {
+		if isDeleted = true; !v.IncludesDeleted {
 			return outcomeFailed, errors.New("an earlier restore has applied a delete that is later than this record: pass --reimport to store it again")
 		}
 	}
-	if order := exported.Orders.Delete; isDeleted && exported.DeletedAt.IsZero() && order > 0 && order != v.applied.DeleteOrder && !r.IncludesDeleted {
+	if order := exported.Orders.Delete; isDeleted && exported.DeletedAt.IsZero() && order > 0 && order != v.applied.DeleteOrder && !v.IncludesDeleted {
 		return outcomeFailed, errors.New("both clusters have deleted it, and the source has stored it again since: pass --reimport to store it, or delete it on the source")
 	}
-	isOmitted := isDeleted && (!r.IncludesDeleted || exported.Size == 0)
+	isOmitted := isDeleted && (!v.IncludesDeleted || exported.Size == 0)
 	exported.restrictAvailability(video.Availability{IsWithdrawn: isDeleted && !isOmitted})
 	v.expected = exported.getRestoreState(v.applied)
 	switch {
@@ -55,14 +92,14 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 		return v.omitDeletedVideo(ctx, restrictions.IsDeleted)
 	case v.hasContent() && !isRestoring(stored):
 		return v.updateVideo(ctx)
-	case v.hasContent() && r.IsDryRun:
+	case v.hasContent() && v.IsDryRun:
 		return outcomeNew, nil
 	case v.hasContent():
 		return outcomeUpdated, v.applySettings(ctx)
 	case stored != nil && slices.Contains(exported.History.Deleted, stored.SHA256):
 		return v.replaceDeletedVideo(ctx)
 	}
-	return v.copyVideo(ctx, r.IncludesDeleted || restrictions.IsDeleteRestored)
+	return v.copyVideo(ctx, v.IncludesDeleted || restrictions.IsDeleteRestored)
 }
 
 func (v *videoRestore) hasContent() bool {

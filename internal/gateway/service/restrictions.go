@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -28,6 +29,10 @@ func (s *Service) GetRestrictions(ctx context.Context, id string) (*api.StoredRe
 	for _, record := range state.ListServedVersions() {
 		result.Versions = append(result.Versions, record.GetPublicVersion().String())
 	}
+	for version := range restrictions.Removals {
+		result.PurgedVersions = append(result.PurgedVersions, version.String())
+	}
+	slices.Sort(result.PurgedVersions)
 	return result, nil
 }
 
