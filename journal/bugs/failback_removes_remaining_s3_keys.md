@@ -1,11 +1,13 @@
-# A failback removes the remaining S3 keys of a deleted video (open)
+# A failback removes the remaining S3 keys of a deleted video
 
 **Found by** a model-run tester of the changes to the second site.
 
-**Symptom.** The entry of a video was deleted through S3, and not mirrored before a failover. After the failback its other keys were gone, so a resumed `aws s3 mv` found nothing. An undelete brings them back.
+**Symptom.** The entry of a video was deleted through S3. After a failover and a failback its other keys were gone, so a resumed `aws s3 mv` found nothing. That also happened if the delete had been mirrored.
 
-**Cause.** By reading: the delete returns with the other site's later order, and counts as a second delete of the ID.
+**Cause.** A mirrored delete gets a slightly higher order. It returned with that order, and counted as a second delete of the ID.
 
-**Fix.** None yet. The mirror must recognize a site's own delete; ignoring the order would also ignore a real second delete by v0.8.0.
+**Fix.** The mirror records no delete if the last entries of both trashes are one version with one time of deletion, and the source's order is that of its entry. A second delete raises the order beyond the entry, also in v0.8.0, so it still applies.
 
-**Test.** `test/repro/failback_removes_remaining_s3_keys.py` fails.
+**Test.** `TestFailbackReturnsNoDeleteToItsOrigin`, and `test/repro/failback_removes_remaining_s3_keys.py`.
+
+**Cost.** None; a failback writes less.

@@ -1,15 +1,16 @@
 # After a failover, a repeated restore does not undo its own delete
 
-**Status:** Open.
-
 **Found by:** A review of the fix of [the omitted video](repeated_restore_omits_live_video.md).
 
-**Symptom:** A restore applies a delete, the cluster's standby is promoted, and the source undeletes the video. A restore
-to the promoted site does not store it, unless `--reimport` does so as withdrawn.
+**Symptom:** A restore applied a delete, the cluster's standby was promoted, and the source undeleted the video. A restore
+to the promoted site failed for it, unless `--reimport` stored it as withdrawn.
 
-**Cause:** The mirror does not copy [what a restore remembers](../restore-state.md), so the delete looks like a client's.
+**Cause:** The mirror did not copy [what a restore remembers](../restore-state.md), so the delete looked like a client's.
 
-**Attempt:** The restore exited with 0. It now fails for a record that has followed a delete which the cluster does not
-know from a restore. A fix must copy the state with the snapshot, and translate the order of the delete.
+**Fix:** Snapshots already had that state. The standby now stores it, with its own order of the delete if only a restore
+has made that. A pending delete of an absent video counts as confirmed, because its confirmation has no entry in the change log.
 
-**Test:** The subtest `failover` of `TestRepeatedRestoreAfterPurgeAndFailover` is an expected failure.
+**Test:** `TestStandbyDistinguishesARestoredDeleteFromThatOfAClient` and `TestRepeatedRestoreAfterPurgeAndFailover`.
+
+**Cost:** Three more reads for each snapshot of an ID that a restore has restricted. A standby gets the state of earlier
+restores with the ID's next change, or with `mirror --compare`.

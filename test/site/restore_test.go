@@ -34,22 +34,11 @@ func TestRepeatedRestoreAfterPurgeAndFailover(t *testing.T) {
 	source.requireCommand("purge", "purged")
 	source.requireCommand("delete", "undeleted")
 	restoreExport(primary)
-	t.Run("purge", func(t *testing.T) {
-		if len(must(primary.client.ListVersions(t.Context(), "purged")).Versions) > 1 {
-			t.Skip("known issue repeated_restore_retains_purged_version: the version of the first restore is retained")
-		}
-	})
+	require.Len(t, must(primary.client.ListVersions(t.Context(), "purged")).Versions, 1)
 
 	primary.requireCommand(standby.listMirrorArguments()...)
 	standby.requireCommand("site", "promote")
 	source.requireCommand("undelete", "undeleted")
-	source.requireCommand("mirror", "--to=s3://archive/export", "--endpoint="+server.URL)
-	output, importErr := standby.runCommand("import", "s3://archive/export", "--endpoint="+server.URL)
-	t.Run("failover", func(t *testing.T) {
-		if _, err := standby.client.GetVideo(t.Context(), "undeleted"); err != nil {
-			require.Error(t, importErr, output)
-			require.Contains(t, output, "both clusters have deleted it")
-			t.Skipf("known issue restore_after_failover_omits_live_video: %v", err)
-		}
-	})
+	restoreExport(standby)
+	require.Nil(t, must(standby.client.GetVideo(t.Context(), "undeleted")).Availability)
 }

@@ -62,6 +62,11 @@ type RestoredTakedowns struct {
 	TrashOrder uint64 `cbor:"2,keyasint,omitempty"`
 }
 
+// CoversDelete reports whether a restore has made the last delete of the ID, which has order, and no client has repeated it.
+func (r RestoredTakedowns) CoversDelete(order uint64, deletion Deletion) bool {
+	return order > 0 && deletion.RepeatedAt.IsZero() && (r.State.IsDeletePending || r.TrashOrder == order)
+}
+
 // UncopiedAvailability is that of a video whose bytes the mirror has yet to copy. It ends with the ID's next delete, which changes DeletionOrder.
 type UncopiedAvailability struct {
 	Held          HeldAvailability `cbor:"1,keyasint"`

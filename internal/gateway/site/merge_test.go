@@ -285,6 +285,7 @@ func TestFailbackKeepsWritesAndTakedowns(t *testing.T) {
 		"delete before a second promotion":     "upload, mirror, promote, former delete, promote-former, failback",
 		"withdrawal before a second promotion": "upload, mirror, promote, former withdraw, promote-former, failback",
 		"upload before a second promotion":     "upload, mirror, promote, former upload, promote-former, failback",
+		"upload over a purged version":         "upload, mirror, upload, mirror, promote, former purge, promoted rollback, merge-settings, promoted upload, failback",
 		"publication of a purged version":      "upload, mirror, upload, purge, delete, wait, mirror, promote, promoted undelete, promoted release, failback",
 	} {
 		t.Run(name, func(t *testing.T) { testHistory(t, 0, func(*simulation) string { return history }) })
@@ -350,6 +351,21 @@ func TestEstimatedFailbackDependsOnNoClock(t *testing.T) {
 		require.Len(t, s.describeVersions(s.standby, s.ids[0]), 2)
 		if merged := s.describeVideo(s.standby, s.ids[0]); !strings.HasPrefix(merged, "v1 ") {
 			t.Skipf("known issue failback_estimates_after_rebuild: the video is %q, expected v1, the only write of either site", merged)
+		}
+	})
+}
+
+func TestFailbackKeepsARollbackWhoseReplacedVersionHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, mirror, upload, promote, promoted upload, former rollback, former expire")
+		s.primary, s.standby = s.standby, s.primary
+		s.demoteSite(s.standby, api.StandbyUpdate{})
+		s.sendSnapshot(s.standby, s.primary, true, true)
+		require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "v2 ")
+		if !(&partition{simulation: s, promoted: s.primary}).hasConflict(s.ids[0]) {
+			t.Skip("known issue failback_ignores_rollback_after_expiry: the former primary's rollback is dropped without a conflict")
 		}
 	})
 }

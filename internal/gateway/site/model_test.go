@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -151,7 +152,13 @@ func (s *simulation) describeVersions(site *modelSite, id string) map[int]string
 // requireEqualSites applies once the mirror has caught up.
 func (s *simulation) requireEqualSites(id string) {
 	require.Equal(s, s.describeVideo(s.primary, id), s.describeVideo(s.standby, id), "video %s", id)
-	require.Equal(s, s.describeVersions(s.primary, id), s.describeVersions(s.standby, id), "the versions of video %s", id)
+	expected, mirrored := s.describeVersions(s.primary, id), s.describeVersions(s.standby, id)
+	// After a conflict, the primary may retain a version that a client has purged on the standby. The mirror must not undo that purge.
+	maps.DeleteFunc(expected, func(index int, _ string) bool {
+		_, isMirrored := mirrored[index]
+		return !isMirrored && slices.Contains(s.standby.purgedVersions, s.uploads[id][index].Version)
+	})
+	require.Equal(s, expected, mirrored, "the versions of video %s", id)
 }
 
 func hasSibling(state *catalog.VideoState, version video.Version) bool {
@@ -213,6 +220,7 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 	case "purge":
 		_, err = store.PurgeRetainedVersions(ctx, id, new(retained[0].GetPublicVersion()), video.Precondition{})
 		kind += fmt.Sprint(" v", s.findUpload(&retained[0]))
+		site.purgedVersions = append(site.purgedVersions, retained[0].GetPublicVersion())
 	case "expire":
 		err = store.PurgeVersions(s.Context(), retained[0])
 		kind = ""

@@ -76,6 +76,8 @@ type modelSite struct {
 	isFaulty, isCut atomic.Bool
 	// staggersSnapshots starts those of one request 1 ns apart, so that their commits have a reproducible order.
 	staggersSnapshots bool
+	// purgedVersions has the public versions that clients have purged on this site.
+	purgedVersions []video.Version
 	// lostVersions has the keys of type video.Reference whose fragments are gone.
 	lostVersions    sync.Map
 	delayedRequests sync.WaitGroup

@@ -224,6 +224,11 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 			return err
 		}
 	}
+	if !m.IsMerge && m.Source.DenyList.Restored != (video.RestoredTakedowns{}) {
+		if err := m.shard.update(ctx, m.prepareRestoredTakedowns); err != nil {
+			return err
+		}
+	}
 	m.result.IsCopyCommitted = m.Copy != nil && m.state.HasVersion(m.Copy.Version)
 	if err := m.findMissing(ctx); err != nil {
 		return err
@@ -475,6 +480,34 @@ func (m *mirroring) prepareUncopiedAvailability(ctx context.Context, state *stor
 		list.Uncopied.Held = video.HeldAvailability{Availability: availability, ExpiresAt: m.Now().Add(MaxMirrorGap)}
 		return !previous.Equal(availability), ""
 	})
+}
+
+// prepareRestoredTakedowns copies what a restore remembers, with the local order of its delete.
+func (m *mirroring) prepareRestoredTakedowns(ctx context.Context) (*change, error) {
+	guard, _, err := m.prepareGuard(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, err := m.shard.readState(ctx, m.id)
+	if err != nil {
+		return nil, err
+	}
+	source := m.Source.DenyList.Restored
+	restored := video.RestoredTakedowns{State: source.State}
+	if m.Source.Current == nil { // The restore's confirmation of its delete has no entry in the change log.
+		restored.State.IsDeletePending = false
+		if state.Current == nil && source.CoversDelete(m.Source.DeletionOrder, m.Source.Deletion) {
+			restored.TrashOrder = state.GetLastOrder()
+		}
+	}
+	next, err := m.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (isChanged bool, _ videostate.Operation) {
+		isChanged, list.Restored = list.Restored != restored, restored
+		return isChanged, ""
+	})
+	if err != nil || next == nil {
+		return nil, err
+	}
+	return m.addGuard(ctx, next, guard), nil
 }
 
 // prepareFileStep copies the deny list and the patterns of all versions in one transaction.

@@ -54,11 +54,7 @@ func (s *VideoState) GetRestoredTakedowns() video.RestoredTakedowns {
 
 // IsDeleteRestored reports whether the ID has no video because of a restore's delete, which no client has repeated.
 func (s *VideoState) IsDeleteRestored(now time.Time) bool {
-	restored := s.GetRestoredTakedowns()
-	if s.GetCurrent() != nil || s.GetLastOrder() == 0 || !s.GetRestrictions(now).Deletion.RepeatedAt.IsZero() {
-		return false
-	}
-	return restored.State.IsDeletePending || restored.TrashOrder == s.GetLastOrder()
+	return s.GetCurrent() == nil && s.GetRestoredTakedowns().CoversDelete(s.GetLastOrder(), s.GetRestrictions(now).Deletion)
 }
 
 // RestoreRestrictions is ApplyRestrictions for those of an export, and then stores next. If isDeleted, it records a delete unless id has a video.

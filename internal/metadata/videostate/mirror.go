@@ -81,7 +81,7 @@ func (a Mirror) apply(t *transition) error {
 		return nil
 	case source == nil && t.Current != nil:
 		return nil
-	case source == nil && a.Source.DeletionOrder > t.GetLastOrder():
+	case source == nil && a.Source.DeletionOrder > t.GetLastOrder() && !a.hasSourceDelete(t):
 		t.Actor = cmp.Or(a.Source.Deleter, t.Actor)
 		return Delete{TrashRetention: a.RetainFor, Order: deletionOrder, MayLackVersions: true}.apply(t)
 	case source == nil:
@@ -148,6 +148,16 @@ func (a Mirror) isDeleted(current *video.Record) bool {
 		return true
 	}
 	return !a.Source.Current.FirstCreatedAt.Equal(current.FirstCreatedAt) && !a.Source.Current.Version.IsSibling(current.Version)
+}
+
+// hasSourceDelete reports whether the source's last delete is the last local one, whose order has risen when the source applied it.
+func (a Mirror) hasSourceDelete(t *transition) bool {
+	entries := t.ListTrashEntries(t.Now)
+	if len(entries) == 0 || !entries[0].Deletion.DeletedAt.Equal(a.Source.Deletion.DeletedAt) || !a.Source.Deletion.RepeatedAt.IsZero() {
+		return false
+	}
+	listed := a.Source.FindVersion(entries[0].Version)
+	return listed != nil && a.Source.DeletionOrder <= (&video.Record{Generation: listed.CommitOrder}).GetMaxPlacementOrder()
 }
 
 func (a Mirror) isCopyOf(t *transition, version video.Version) bool {
