@@ -6,11 +6,11 @@
 
 **Cause.** versitygw reads the wall clock, and has no option for another.
 
-**Fix.** While the wall clock is over 1 s from the cluster's time, the endpoint checks the dates itself, verifies the signature with versitygw's functions, and marks the request as authenticated (`s3api/cluster_time.go`). A form's expiry is checked by both clocks.
+**Fix.** While the wall clock is over 1 s from the cluster's time, the endpoint checks the dates itself, verifies the signature with versitygw's functions, and marks the request as authenticated (`s3api/cluster_time.go`). A form's expiry is checked in `GetBucketAcl`, the only call between versitygw's check of its signature and that of its policy, and is then replaced by a distant one.
 
-**Test.** `TestSignaturesAreValidByTheClusterTime`.
+**Test.** `TestSignaturesAreValidByTheClusterTime`, `TestFormIsValidUntilItsExpiryByTheClusterTime`.
 
-**Still open.** A gateway whose clock is ahead refuses a form early, because versitygw checks the policy inside its handler. `TestFormIsValidUntilItsExpiryByTheClusterTime` is the expected failure. Responses have no `Date`, which would be the wall clock's ([s3_date_header_misleads_sdk](s3_date_header_misleads_sdk.md)).
+Only a form's greatest age, 7 days, is still measured by the wall clock. Responses have no `Date`, which would be the wall clock's ([s3_date_header_misleads_sdk](s3_date_header_misleads_sdk.md)).
 
 **Cost.** A second path for signatures, which runs only with a wrong clock.
 

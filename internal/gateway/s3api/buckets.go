@@ -23,6 +23,9 @@ func copyString(value *string) string { return strings.Clone(aws.ToString(value)
 // GetBucketAcl precedes every call about a bucket. The empty result leaves the decision to the scopes.
 func (s *server) GetBucketAcl(request context.Context, _ *s3.GetBucketAclInput) ([]byte, error) {
 	_, err := s.checkScopes(request, listScopes)
+	if err == nil {
+		err = s.checkFormExpiry(request)
+	}
 	return nil, s.translateError(err)
 }
 

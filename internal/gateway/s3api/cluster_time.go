@@ -125,20 +125,27 @@ func verifyHeaderSignature(request fiber.Ctx, data utils.AuthData, key []byte, s
 	return err
 }
 
-// checkFormExpiry repeats by the cluster's time what versitygw has checked by the wall clock.
-func (s *server) checkFormExpiry(ctx, request context.Context) error {
+// checkFormExpiry checks a form's policy by the cluster's time, and then defers the expiry that versitygw checks by the wall clock.
+// It must follow the check of the policy's signature.
+func (s *server) checkFormExpiry(request context.Context) error {
 	fields := getFormFields(request)
 	if fields == nil {
 		return nil
 	}
-	now, err := s.ReadClock(ctx)
+	now, err := s.ReadClock(s.ctx)
 	if err != nil {
 		return err
 	}
-	var policy struct{ Expiration time.Time }
+	var policy map[string]json.RawMessage
+	var expiration time.Time
 	encoded, err := base64.StdEncoding.DecodeString(fields["policy"])
-	if cmp.Or(err, json.Unmarshal(encoded, &policy)) != nil || now.After(policy.Expiration) {
+	if cmp.Or(err, json.Unmarshal(encoded, &policy)) != nil || json.Unmarshal(policy["expiration"], &expiration) != nil {
+		return s3err.InvalidPolicyDocument.InvalidJSON()
+	} else if now.After(expiration) {
 		return s3err.InvalidPolicyDocument.PolicyExpired()
 	}
-	return nil
+	policy["expiration"] = json.RawMessage(`"9999-01-01T00:00:00Z"`)
+	encoded, err = json.Marshal(policy)
+	fields["policy"] = base64.StdEncoding.EncodeToString(encoded)
+	return err
 }

@@ -90,7 +90,8 @@ func TestFormIsValidUntilItsExpiryByTheClusterTime(t *testing.T) {
 		endpoint, err := minio.New(strings.Split(url, "/")[2], &minio.Options{Creds: miniocredentials.NewStaticV4(keys.AccessKeyID, keys.SecretAccessKey, ""), Region: region})
 		require.NoError(t, err)
 		policy := minio.NewPostPolicy()
-		require.NoError(t, errors.Join(policy.SetBucket("media"), policy.SetKey("a"), policy.SetExpires(time.Now().Add(clockOffset+lifetime))))
+		require.NoError(t, errors.Join(policy.SetBucket("media"), policy.SetKey(strings.Repeat("a", 1025)), // Its refusal needs no store.
+			policy.SetExpires(time.Now().Add(clockOffset+lifetime))))
 		target, fields, err := endpoint.PresignedPostPolicy(t.Context(), policy)
 		require.NoError(t, err)
 		var body bytes.Buffer
@@ -104,12 +105,11 @@ func TestFormIsValidUntilItsExpiryByTheClusterTime(t *testing.T) {
 		defer response.Body.Close()
 		text, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
+		require.Regexp(t, "Policy expired|KeyTooLong", string(text))
 		return strings.Contains(string(text), "Policy expired")
 	}
 	require.True(t, isRefusedAsExpired(20*time.Minute, -time.Minute))
-	if isRefusedAsExpired(-20*time.Minute, time.Minute) {
-		t.Skip("known issue s3_signatures_use_wall_clock: a gateway whose clock is ahead refuses a form early")
-	}
+	require.False(t, isRefusedAsExpired(-20*time.Minute, time.Minute))
 }
 
 func TestConnectionStatesHaveTheNumbersOfNetHTTP(t *testing.T) {

@@ -27,7 +27,7 @@ func checkKeyLength(key *string) error {
 
 func (s *server) PutObject(request context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
 	return runWrite(s, request, writeScopes, bodyOptions, func(ctx context.Context, values options) (output s3response.PutObjectOutput, _ error) {
-		if err := cmp.Or(checkKeyLength(input.Key), s.checkFormExpiry(ctx, request)); err != nil {
+		if err := checkKeyLength(input.Key); err != nil {
 			return output, err
 		}
 		body, err := s.openBody(ctx, request, values, input.Body)
