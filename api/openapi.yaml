@@ -625,7 +625,7 @@ paths:
       operationId: getSettings
       summary: Get what is needed, besides the source, to store the current version again
       parameters:
-        - {name: if_readable, in: query, description: "Reads a part of the video first, and gets 409 if it has too few fragments.", schema: {type: boolean}}
+        - {name: if_readable, in: query, description: "Reads a part of the video first, or all if nodes know of much damage, and gets 409 if it has too few fragments.", schema: {type: boolean}}
       responses:
         "200":
           description: The settings at one moment.

@@ -6,10 +6,12 @@
 
 **Cause.** The check before a skip reads only the manifest and the smallest object.
 
-**Fix.** None; the bug is open. `verify` finds the damage.
+**Fix.** The gateway also asks the 12 homes for the damage that they know, which they answer from memory. If one has some and under 8 are intact, it reads every object.
 
-**Test.** `TestUnreadableVideoIsNotSkipped/DamagedSegment` in `test/operations`, an expected failure.
+**Open.** Damage that no read, scrub or `verify` has found still passes.
 
-**Cost.** None.
+**Test.** `TestUnreadableVideoIsNotSkipped/DamagedSegment` in `test/operations` checks the fix, and then skips for the remainder.
 
-**What failed.** Reading every object was rejected, because a repeated import would read the whole library. The nodes' known damage is not consulted.
+**Cost.** 12 calls without disk access for each skip.
+
+**What failed.** Reading every object of every video was rejected, because a repeated import would read the whole library.

@@ -75,8 +75,10 @@ func (f *fixture) testDamagedSegmentIsUnreadable(t *testing.T) {
 		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	status := f.callAPI(t, http.MethodGet, "/v1/videos/damaged/settings?if_readable=true", "").status
+	require.NotZero(t, f.runCommand(t, nil, "verify", "damaged").exitCode)
+	require.Equal(t, http.StatusConflict, f.callAPI(t, http.MethodGet, "/v1/videos/damaged/settings?if_readable=true", "").status)
 	if status == http.StatusOK {
-		t.Skip("known issue upload_skips_video_with_lost_segment: the check before a skip reads only the smallest object")
+		t.Skip("known issue upload_skips_video_with_lost_segment: the check before a skip misses damage that no node has found")
 	}
 	require.Equal(t, http.StatusConflict, status)
 }
