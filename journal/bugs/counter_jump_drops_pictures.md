@@ -27,3 +27,6 @@ The last column is of another file and other positions.
 A false repair freezes at most 5 s, whereas a missed one ends playback. Slice headers have no length, so only entropy decoding could tell the two cases apart.
 The pure Go decoder that was found is at version 0.1, has a patent notice, and lacks HEVC.
 A jump exactly between two pictures also counts as a loss if the first fills its last packet, or the time step is irregular.
+
+Two cheaper signs were considered and not built. A constant multiplex rate would show that no byte is missing, but a remultiplexer restores that rate after a real loss.
+A step above 8 is likelier in a jump, but two lost datagrams of 7 packets have one too.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
@@ -87,7 +88,8 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 	recovered := maps.Clone(expected)
 	lost := h.loseWrites(t, func() {
 		// These read no stored pack: the gateway has the logs in its memory.
-		putKeys("lost", "vod/earlier/replaced.ts", "vod/earlier/rewritten.ts", "vod/new/1.ts", "vod/untouched/1.ts")
+		putKeys("lost", "vod/earlier/replaced.ts", "vod/earlier/rewritten.ts", "vod/new/1.ts", "vod/untouched/1.ts", "vod/emptied/1.ts")
+		require.NoError(t, putObject(t, h.endpoints[0], "files/removed.mp4", media.GenerateDemo()))
 		h.removeObject(t, "vod/earlier/deleted.ts")
 		delete(expected, "vod/earlier/deleted.ts")
 		_, err := h.api.PutBucket(t.Context(), "added", api.BucketSettings{})
@@ -102,11 +104,16 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, hasLostBucket)
 	putKeys("later", "vod/earlier/rewritten.ts", "vod/new/2.ts")
+	for _, key := range []string{"vod/emptied/1.ts", "vod/committed/empty", "files/removed.mp4"} { // They are absent.
+		h.removeObject(t, key)
+		delete(expected, key)
+	}
 	listObjects(t, h.endpoints[1], "") // The gateway caches the logs.
 	h.startNodes(t, lost)
 	h.waitForStorageNodes(t, api.NodeRetired, lost)
 	h.RequireCatalogCommand(t, "salvage", "--apply", "--all")
 	require.Contains(t, h.RequireCatalogCommand(t, "salvage"), "lacks 0 writes")
+	h.requireNoVideo(t, "removed")
 	for _, endpoint := range h.endpoints {
 		requireObjects(t, endpoint, "", expected)
 		exists, err := endpoint.BucketExists(t.Context(), "added")

@@ -105,7 +105,7 @@ func (c *compaction) planSnapshots(storedVersions []video.Version, now time.Time
 			c.operations = append(c.operations, operation{Kind: archiveSnapshot, Version: candidate.Version})
 		}
 	}
-	c.isEmpty = c.isEmpty && len(c.checkpoint.Snapshots) == 0
+	c.isEmpty = c.isEmpty && len(c.checkpoint.Snapshots)+len(c.checkpoint.DeletedKeys) == 0
 }
 
 // readCompaction plans the compaction of the present log.
@@ -114,6 +114,9 @@ func (s *Store) readCompaction(ctx context.Context, d directory) (*compaction, e
 	planned, err := readView(ctx, s, d, (*view).planCompaction)
 	if err != nil {
 		return nil, err
+	}
+	if !s.mayReplayPacks() {
+		planned.checkpoint.DeletedKeys = nil
 	}
 	var storedVersions []video.Version
 	if len(planned.checkpoint.Snapshots) > 0 && d.videoID != "" {

@@ -60,9 +60,10 @@ func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []str
 // deleteDirectoryKeys returns the error of each key that is not deleted.
 func (s *Store) deleteDirectoryKeys(ctx context.Context, d directory, keys []string, mayDeleteVideos bool) map[string]error {
 	var first *deletion
+	isRecorded := mayDeleteVideos && s.mayReplayPacks()
 	err := repeatAfterConflict(func() error {
 		return s.deleteKeys(ctx, d, func() (deletion, error) {
-			planned, err := readView(ctx, s, d, func(v *view) deletion { return v.planDeletion(d, keys, s.getTime()) })
+			planned, err := readView(ctx, s, d, func(v *view) deletion { return v.planDeletion(d, keys, isRecorded, s.getTime()) })
 			if err == nil && (planned.affectsVideo || planned.deletesVideo) && !mayDeleteVideos {
 				err = api.NewProblem(http.StatusForbidden, "deleting objects of video %q needs the scope delete", d.videoID)
 			}
@@ -112,18 +113,21 @@ func (v *view) newDeletion(key string, now time.Time) *Object {
 	return &Object{Key: key, ModifiedAt: now, VideoOrder: max(1, v.GetLastOrder()), VideoVersion: v.committed.Version}
 }
 
-func (v *view) planDeletion(d directory, keys []string, now time.Time) (planned deletion) {
+// planDeletion with isRecorded also records the deletions that a replay of lost packs must respect.
+func (v *view) planDeletion(d directory, keys []string, isRecorded bool, now time.Time) (planned deletion) {
 	kind, isListed := stageDeletion, map[string]bool{}
 	if d.root == "" {
 		kind = forgetObject
 	}
 	for _, key := range keys {
 		exists := v.findObject(key) != nil
-		if isListed[key] = true; exists || v.findLostWrite(key) != nil {
+		if isListed[key] = true; !d.isSingleFile() && (exists || v.findLostWrite(key) != nil) {
 			planned.operations = append(planned.operations, operation{Kind: kind, Object: v.newDeletion(key, now)})
 		}
 		if !exists && v.hasForeignVideo() {
 			planned.missedKeys, planned.foreignVersion = append(planned.missedKeys, key), v.Current.Version
+		} else if isRecorded {
+			planned.operations = append(planned.operations, operation{Kind: recordDeletion, Object: &Object{Key: key, ModifiedAt: now}})
 		}
 		planned.affectsVideo = planned.affectsVideo || v.findCommitted(key) != nil
 	}
@@ -210,7 +214,7 @@ func (s *Store) deleteKeys(ctx context.Context, d directory, plan func() (deleti
 		}
 		planned, err = plan()
 	}
-	if err == nil && len(planned.operations) > 0 && !d.isSingleFile() {
+	if err == nil && len(planned.operations) > 0 {
 		defer s.scheduleCompaction(d)
 		if err = s.appendRemoval(ctx, d, planned.operations...); err == nil {
 			planned, err = plan()

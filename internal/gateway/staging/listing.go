@@ -87,7 +87,8 @@ func (s *Store) listEntries(ctx context.Context, bucketName string, query Query,
 			group.Go(func() (err error) {
 				var interrupted *deletion
 				results[index], err = readView(ctx, s, d, func(v *view) []entry {
-					if len(v.Snapshots) > 0 && !v.isCurrent && len(v.Uploads) == 0 && v.isEmpty() {
+					hasObsoleteDeletions := len(v.DeletedKeys) > 0 && !s.mayReplayPacks()
+					if (len(v.Snapshots) > 0 || hasObsoleteDeletions) && !v.isCurrent && len(v.Uploads) == 0 && v.isEmpty() {
 						s.scheduleCompaction(d) // Nothing else tells that the video has left the trash.
 					}
 					interrupted = v.findInterruptedDeletion()

@@ -50,7 +50,7 @@ func (s *Store) ReplayPacks(ctx context.Context, request *control.LostPacks) (*c
 		if err != nil {
 			return nil, err
 		} else if len(operations) == 0 {
-			return &control.Empty{}, s.compact(ctx, d)
+			return &control.Empty{}, cmp.Or(s.repeatDeletions(ctx, d, lost), s.compact(ctx, d))
 		} else if err := s.replayBatch(ctx, next, lost, operations); err != nil && !errors.Is(err, video.ErrPreconditionFailed) {
 			return nil, err
 		}
@@ -107,7 +107,7 @@ func (l *lostLog) listOperations(v *view) (operations []operation) {
 		committedPosition = max(committedPosition, candidate.Position)
 		if v.findSnapshot(candidate.Version) < 0 && !candidate.isArchived() && slices.Contains(l.storedVersions, candidate.Version) {
 			released := *candidate
-			released.IsReleased = true
+			released.IsReleased, released.IsReplayed = true, true
 			operations = append(operations, operation{Kind: prepareCommit, Snapshot: &released})
 		}
 	}
@@ -122,6 +122,7 @@ func (l *lostLog) listOperations(v *view) (operations []operation) {
 	for key, object := range lost.Staged {
 		staged, committed := v.Staged[key], v.committed.findObject(key)
 		isWritten := staged != nil && staged.Position > object.Position || v.DiscardedAt > object.Position ||
+			!object.IsDeleted && v.isDeletedAfter(key, object.Position) ||
 			committed != nil && v.committed.Position >= object.Position && !committed.ModifiedAt.Before(object.ModifiedAt)
 		if isWritten || !slices.ContainsFunc(l.packs, func(lost *pack) bool { return lost.position == object.Position }) {
 			continue

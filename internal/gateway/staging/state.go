@@ -57,6 +57,8 @@ type snapshot struct {
 	PreparedAt time.Time
 	// IsReleased means that the commit has ended. It has succeeded if the version is stored.
 	IsReleased bool
+	// IsReplayed means that a salvage has logged the snapshot of a lost commit.
+	IsReplayed bool `cbor:",omitempty"`
 	// Entry is the api.CommitRequest.Entry that later commits keep.
 	Entry string `cbor:",omitempty"`
 	// OrderLimit is the video.Precondition.IfOrderBelow of the commit.
@@ -102,6 +104,8 @@ type state struct {
 	CompletedUploads map[string]time.Time `cbor:",omitempty"`
 	// LostWrites has, by key, the writes that have failed without a client that saw it. Later writes may have superseded them.
 	LostWrites map[string]*Object `cbor:",omitempty"`
+	// DeletedKeys has the position of the last recordDeletion of each key, by hashKey.
+	DeletedKeys map[uint64]position `cbor:",omitempty"`
 }
 
 // completionRetention exceeds the time in which a completion checks its result.
@@ -112,7 +116,7 @@ func newState(start position) *state {
 }
 
 func (s *state) clone() *state {
-	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit, maps.Clone(s.CompletedUploads), maps.Clone(s.LostWrites)}
+	cloned := &state{s.Start, s.Position, maps.Clone(s.Staged), maps.Clone(s.Uploads), maps.Clone(s.Parts), slices.Clone(s.Snapshots), s.DiscardedAt, s.OrderLimit, maps.Clone(s.CompletedUploads), maps.Clone(s.LostWrites), maps.Clone(s.DeletedKeys)}
 	for id, parts := range s.Parts {
 		cloned.Parts[id] = maps.Clone(parts)
 	}
@@ -143,6 +147,7 @@ const (
 	// archiveSnapshot leaves the objects of a snapshot in the checkpoint of its pack, so that later ones can omit them.
 	archiveSnapshot
 	recordLostWrite
+	recordDeletion
 )
 
 type operation struct {
@@ -246,6 +251,8 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 		}
 	case recordLostWrite:
 		s.recordLostWrite(object)
+	case recordDeletion:
+		s.recordDeletion(object)
 	case storeCheckpoint:
 	}
 }

@@ -105,7 +105,7 @@ func TestPlaylistBesideTheMPDOfAnEarlierReleaseIsAnEntry(t *testing.T) {
 	stored.Snapshots = []*snapshot{{Version: video.NewVersion(), Objects: []*Object{{Key: "a/0.ts"}, {Key: "a/index.m3u8"}, {Key: "a/manifest.mpd"}}, EntryKeys: []string{"a/manifest.mpd"}}}
 	v := newView(stored, catalog.VideoLookup{Current: &video.Placement{Record: video.Record{Version: stored.Snapshots[0].Version}}})
 	for key, expected := range map[string]bool{"a/index.m3u8": true, "a/absent.m3u8": false, "a/0.ts": false} {
-		require.Equal(t, expected, v.planDeletion(d, []string{key}, time.Time{}).deletesVideo, key)
+		require.Equal(t, expected, v.planDeletion(d, []string{key}, false, time.Time{}).deletesVideo, key)
 	}
 }
 

@@ -1,0 +1,66 @@
+package staging
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// The deletion of an absent key changes nothing, and a commit or an erasure of the log drops any other. While a salvage
+// may replay lost packs, the log therefore also keeps the position of each key's last deletion.
+
+// maxDeletedKeyCount bounds the size of a checkpoint.
+const maxDeletedKeyCount = 100_000
+
+func hashKey(key string) uint64 {
+	sum := sha256.Sum256([]byte(key))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (s *state) recordDeletion(deletion *Object) {
+	if s.DeletedKeys == nil {
+		s.DeletedKeys = map[uint64]position{}
+	}
+	if len(s.DeletedKeys) < maxDeletedKeyCount {
+		s.DeletedKeys[hashKey(deletion.Key)] = deletion.Position
+	}
+}
+
+func (s *state) isDeletedAfter(key string, written position) bool {
+	return s.DeletedKeys[hashKey(key)] > written
+}
+
+// mayReplayPacks reports whether a rebuilt catalog has recently lost nodes. It remembers the deletes of videos as long.
+func (s *Store) mayReplayPacks() bool {
+	for _, node := range s.Videos.Catalog.GetKnownRetiredNodes() {
+		if node.IsLost && node.Incarnation > 0 && s.getTime().Sub(time.Unix(node.RetiredAt, 0)) < catalog.DeletionRetention {
+			return true
+		}
+	}
+	return false
+}
+
+// listDeletedKeys returns the objects of a lost commit whose keys have been deleted since.
+func (l *lostLog) listDeletedKeys(v *view) (keys []string) {
+	for _, object := range v.committed.Objects {
+		if v.committed.IsReplayed && v.findObject(object.Key) == object && v.isDeletedAfter(object.Key, l.first) {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys
+}
+
+// repeatDeletions deletes the result of listDeletedKeys, and so the video if one is its entry.
+func (s *Store) repeatDeletions(ctx context.Context, d directory, lost *lostLog) error {
+	keys, err := readView(ctx, s, d, lost.listDeletedKeys)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	return errors.Join(slices.Collect(maps.Values(s.deleteDirectoryKeys(ctx, d, keys, true)))...)
+}
