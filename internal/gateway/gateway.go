@@ -149,7 +149,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	process.Server.ConnContext = response.AddConnection
-	g.forwarder.Handle(process.Mux, process.Ready.Load, g.playback.ServeForwarded)
+	g.forwarder.Handle(process.Mux, process.Ready.Load, g.serveForwarded)
 	g.forwarder.ServeReads(process, g.reader)
 	control.HandleGatewayPolls(process.Mux, g.handlePoll)
 	control.ListDelays.Handle(process.Mux, g.playback.ListDelays)

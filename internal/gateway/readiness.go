@@ -63,6 +63,13 @@ func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Reques
 	return g.playback.Serve(writer, request)
 }
 
+func (g *gateway) serveForwarded(writer http.ResponseWriter, request *http.Request) error {
+	if err := g.waitForConnections(request.Context()); err != nil {
+		return err
+	}
+	return g.playback.ServeForwarded(writer, request)
+}
+
 // newReadinessMonitor also serves the probes of other gateways.
 func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.Monitor {
 	const probeProcedure control.Procedure[readiness.ProbeRequest, readiness.Condition] = "/vodstore.v1.Gateway/ProbeCondition"

@@ -31,8 +31,8 @@ const (
 // ErrDeclined leaves a forwarded request to its sender.
 var ErrDeclined = errors.New("the stream's owner does not serve the request")
 
-// Handle serves forwarded requests on mux while isReady. serve must call Accept for a running stream. Any error of it
-// declines the request, so a viewer gets errors only from the gateway that it asked.
+// Handle serves forwarded requests on mux while isReady, and always those of a sender without metadata. serve must call
+// Accept for a running stream. Any error of it declines the request, so a viewer gets errors only from the gateway that it asked.
 func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(http.ResponseWriter, *http.Request) error) {
 	heartbeatProcedure.Handle(mux, func(context.Context, *control.Empty) (*control.Empty, error) {
 		if !isReady() {
@@ -49,7 +49,7 @@ func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(h
 			writer.Header()[loadHeader] = f.load.current.Load().header
 		}
 		var err error
-		if request.URL, err = url.ParseRequestURI(request.Header.Get(uriHeader)); err != nil || !isReady() {
+		if request.URL, err = url.ParseRequestURI(request.Header.Get(uriHeader)); err != nil || !isReady() && parseCondition(request) != MetadataUnreachable {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else if err := serve(addDelegate(writer, request, sender)); err != nil {
 			maps.DeleteFunc(writer.Header(), func(name string, _ []string) bool { return name != loadHeader })
@@ -61,10 +61,16 @@ func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(h
 	})
 }
 
+// parseCondition returns that of the sender of a forwarded request.
+func parseCondition(request *http.Request) Condition {
+	condition, _ := strconv.Atoi(request.Header.Get(conditionHeader))
+	return Condition(condition)
+}
+
 // Accept returns ErrDeclined if the sender of a forwarded request serves it better. own is the
 // condition of this gateway.
 func (f *Forwarder) Accept(writer http.ResponseWriter, request *http.Request, streamID uint64, own Condition) error {
-	if sender, _ := strconv.Atoi(request.Header.Get(conditionHeader)); own > Condition(sender) {
+	if own > parseCondition(request) {
 		return ErrDeclined
 	}
 	if f.recordSender(streamID, request.Header.Get(senderHeader)) {

@@ -49,10 +49,17 @@ func (f *Forwarder) NewStreamID(start *http.Request) uint64 {
 	return (balancerKey<<gatewayIDBits|uint64(f.id))<<randomBits | (lowest + rand.Uint64N(1<<randomBits-lowest))
 }
 
-// Route leads to the other gateway that owns a stream.
+// Route leads to the gateways that own a stream and have started it. Each is nil if it is this one or unknown.
 type Route struct {
-	owner    *peer
-	streamID uint64
+	owner, starter *peer
+	streamID       uint64
+}
+
+// HasPeer reports whether another gateway may have the stream's version open.
+func (r Route) HasPeer() bool { return r.owner != nil || r.starter != nil }
+
+func getStarterID(streamID uint64) gatewayID {
+	return gatewayID(streamID >> randomBits % (1 << gatewayIDBits))
 }
 
 // RouteRequest is for a request from a viewer. isRemote is false if this gateway has started the stream, or is its successor.
@@ -62,13 +69,13 @@ func (f *Forwarder) RouteRequest(streamID uint64) (_ Route, isRemote bool) {
 	if owner == nil {
 		f.runs.Invalidate(streamID)
 	}
-	return Route{owner, streamID}, owner != nil
+	return Route{owner, (*f.peers.Load())[getStarterID(streamID)], streamID}, owner != nil
 }
 
 // findOwner returns nil for this gateway. While the gateway that started a stream is down or does not accept its
 // rank, rendezvous hashing selects the same successor on all gateways that agree on which ones do.
 func (f *Forwarder) findOwner(streamID uint64) (owner *peer) {
-	starterID, peers := gatewayID(streamID>>randomBits%(1<<gatewayIDBits)), *f.peers.Load()
+	starterID, peers := getStarterID(streamID), *f.peers.Load()
 	own, rank := f.load.current.Load(), uint8(streamID>>rankShift)
 	acceptsRank := rank >= own.minRank || !own.lacksAffinity
 	if starterID == f.id && acceptsRank {

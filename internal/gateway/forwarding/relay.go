@@ -44,17 +44,32 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, rou
 	if _, isAdopted := f.adopted.GetIfPresent(route.streamID); own != MetadataUnreachable && (isAdopted || route.owner.isBypassed()) {
 		return false
 	}
+	return f.forwardRequest(request.Context(), writer, request, route, own)
+}
+
+// RelayWithoutMetadata is Relay for a gateway that cannot open the stream's version. After the owner it asks the
+// starter, even if that counts as down or has offloaded the stream. ctx bounds the wait for their responses.
+func (f *Forwarder) RelayWithoutMetadata(ctx context.Context, writer http.ResponseWriter, request *http.Request, route Route) bool {
+	for _, route.owner = range slices.Compact([]*peer{route.owner, route.starter}) {
+		if route.owner != nil && ctx.Err() == nil && f.forwardRequest(ctx, writer, request, route, MetadataUnreachable) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Forwarder) forwardRequest(ctx context.Context, writer http.ResponseWriter, request *http.Request, route Route, own Condition) bool {
 	f.forwardedRequests.Inc()
 	f.load.exchangeCount.Add(1)
-	return f.relayResponse(writer, request, route, own) == nil
+	return f.relayResponse(ctx, writer, request, route, own) == nil
 }
 
 // relayResponse has written nothing if it fails.
-func (f *Forwarder) relayResponse(writer http.ResponseWriter, request *http.Request, route Route, own Condition) error {
+func (f *Forwarder) relayResponse(ctx context.Context, writer http.ResponseWriter, request *http.Request, route Route, own Condition) error {
 	owner, streamID := route.owner, route.streamID
 	body := f.Sender.NewBody()
 	defer body.Release()
-	status, header, err := f.fetchResponse(owner, request, own, &body)
+	status, header, err := f.fetchResponse(ctx, owner, request, own, &body)
 	if err != nil {
 		if errors.Is(context.Cause(request.Context()), context.Canceled) {
 			panic(http.ErrAbortHandler) // The viewer has left.
@@ -76,8 +91,8 @@ func (f *Forwarder) relayResponse(writer http.ResponseWriter, request *http.Requ
 
 // fetchResponse receives a whole response. The owner's failure therefore never truncates the
 // viewer's response, and a slow viewer holds nothing on the owner.
-func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condition, body *response.Body) (status int, _ http.Header, _ error) {
-	ctx, cancel := context.WithCancel(request.Context())
+func (f *Forwarder) fetchResponse(ctx context.Context, owner *peer, request *http.Request, own Condition, body *response.Body) (status int, _ http.Header, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(responseTimeout, cancel)
 	defer timeout.Stop()

@@ -34,7 +34,7 @@ func (f *Forwarder) RelayStart(writer http.ResponseWriter, request *http.Request
 		return false, nil
 	}
 	f.forwardedStarts.Inc()
-	err := f.relayResponse(writer, request, Route{owner: starter}, own)
+	err := f.relayResponse(request.Context(), writer, request, Route{owner: starter}, own)
 	if refusal, isRefused := errors.AsType[RefusalError](err); isRefused {
 		return false, refusal
 	}

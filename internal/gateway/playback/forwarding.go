@@ -86,7 +86,7 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 		return err == nil, err
 	}
 	route, isRemote := s.Forwarder.RouteRequest(claims.StreamID)
-	if !isRemote {
+	if !route.HasPeer() {
 		return true, nil
 	}
 	version := s.Versions.FindOpen(claims.Version)
@@ -98,7 +98,7 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 		} else if s.Versions.Takedowns.CheckMarkers(claims.Reference, 0) != nil {
 			return true, nil // The video has been in the trash or restricted, and a lookup tells whether it still is.
 		}
-	} else if s.isCachedForCrowd(version, resourcePath) {
+	} else if !isRemote || s.isCachedForCrowd(version, resourcePath) {
 		return true, nil
 	}
 	condition := s.getCondition(claims.ID, maxSenderPollAge)
@@ -111,14 +111,26 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 		defer cancel()
 		firstAttempt = request.WithContext(ctx)
 	}
-	if isRelayed := s.Forwarder.Relay(writer, firstAttempt, route, condition); isRelayed || version != nil || condition == forwarding.MetadataUnreachable {
+	if isRelayed := isRemote && s.Forwarder.Relay(writer, firstAttempt, route, condition); isRelayed || version != nil {
 		return !isRelayed, nil
 	}
-	// The polls show an outage only after maxSenderPollAge, and the owner may be the only gateway that can serve the stream in it.
-	if _, err = s.Versions.OpenWithLookupTimeout(request.Context(), claims.Reference, time.Now(), senderLookupTimeout); !errors.Is(err, kv.ErrUnavailable) {
+	return s.openOrRelay(writer, request, claims.Reference, route)
+}
+
+// openOrRelay is routeToOwner for a version that is not open, and whose request no owner has answered. The polls show an
+// outage only after maxSenderPollAge, and in it another gateway may be the only one that can serve the stream.
+func (s *Server) openOrRelay(writer http.ResponseWriter, request *http.Request, reference video.Reference, route forwarding.Route) (isLocal bool, err error) {
+	if _, err = s.Versions.OpenWithLookupTimeout(request.Context(), reference, time.Now(), senderLookupTimeout); !errors.Is(err, kv.ErrUnavailable) {
 		return err == nil, err
 	}
-	return !s.Forwarder.Relay(writer, request, route, forwarding.MetadataUnreachable), nil
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	go func() { // The lookup may only be slow, and the other gateway paused.
+		if _, err := s.Versions.OpenReference(ctx, reference, time.Now()); !errors.Is(err, kv.ErrUnavailable) {
+			cancel()
+		}
+	}()
+	return !s.Forwarder.RelayWithoutMetadata(ctx, writer, request, route), nil
 }
 
 func (s *Server) getCondition(videoID string, maxPollAge time.Duration) forwarding.Condition {

@@ -1,9 +1,11 @@
 package playback
 
 import (
+	"context"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,31 +24,113 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
-func TestSilentOwnerLeavesTimeForALocalAuthorization(t *testing.T) {
+// forwardingFixture has a gateway that receives the requests of a stream that another one has started. No video exists.
+type forwardingFixture struct {
+	sender     *Server
+	starter    *forwarding.Forwarder
+	store      *memoryetcd.Store
+	claims     signing.Claims
+	starterMux *http.ServeMux // serves the sender's calls
+}
+
+// pipeListener accepts one connection.
+type pipeListener struct {
+	net.Listener
+	connection net.Conn
+}
+
+func (l *pipeListener) Accept() (connection net.Conn, err error) {
+	if connection, l.connection = l.connection, nil; connection == nil {
+		err = net.ErrClosed
+	}
+	return connection, err
+}
+
+func (*pipeListener) Close() error { return nil }
+
+func runForwardingTest(t *testing.T, run func(*testing.T, *forwardingFixture)) {
+	f := &forwardingFixture{starterMux: http.NewServeMux()}
 	// The caches start goroutines that would outlive the synctest bubble.
 	config := forwarding.Config{
-		Name: "owner", Cache: segmentcache.New(0, 1<<20), Sender: response.NewSender(response.Limits{MemoryBytes: 1 << 20}, spool.Directory(t.TempDir()), &spool.Quota{}, nil),
-		Client: &http.Client{Transport: &http.Transport{Proxy: func(request *http.Request) (*url.URL, error) {
-			<-request.Context().Done()
-			return nil, request.Context().Err()
+		Name: "starter", Cache: segmentcache.New(0, 1<<20), Sender: response.NewSender(response.Limits{MemoryBytes: 1 << 20}, spool.Directory(t.TempDir()), &spool.Quota{}, nil),
+		Client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
+			client, server := net.Pipe()
+			_ = http.Serve(&pipeListener{connection: server}, f.starterMux) // It returns after the first connection.
+			return client, nil
 		}}},
 	}
-	claims := signing.Claims{Reference: video.Reference{ID: "deleted", Version: video.Version{1}}, StreamID: forwarding.New(config).NewStreamID(&http.Request{})}
+	f.starter = forwarding.New(config)
+	f.claims = signing.Claims{Reference: video.Reference{ID: "deleted", Version: video.Version{1}}, StreamID: f.starter.NewStreamID(&http.Request{})}
 	config.Name = "sender"
 	forwarder := forwarding.New(config)
 	synctest.Test(t, func(t *testing.T) {
-		forwarder.SetNodes([]cluster.Node{{Name: "owner", Role: cluster.RoleGateway, Address: "owner.invalid:1"}})
-		table := versions.NewTable(memoryetcd.Start(t, 1).Connect(), nil, 1<<20, nil)
+		forwarder.SetNodes([]cluster.Node{{Name: "starter", Role: cluster.RoleGateway, Address: "starter.invalid:1"}})
+		f.store = memoryetcd.Start(t, 1)
+		table := versions.NewTable(f.store.Connect(), nil, 1<<20, nil)
 		go table.Takedowns.Run(t.Context())
 		time.Sleep(time.Minute)
-		server := &Server{Config: Config{Versions: table, Cache: config.Cache, Sender: config.Sender, Forwarder: forwarder}}
-		require.Equal(t, forwarding.Healthy, server.getCondition(claims.ID, maxSenderPollAge))
+		f.sender = &Server{Config: Config{Versions: table, Cache: config.Cache, Sender: config.Sender, Forwarder: forwarder}}
+		require.Equal(t, forwarding.Healthy, f.sender.getCondition(f.claims.ID, maxSenderPollAge))
+		defer func() {
+			forwarder.SetNodes(nil)
+			time.Sleep(time.Minute) // The heartbeats and the delayed calls end.
+		}()
+		run(t, f)
+	})
+}
 
+func (f *forwardingFixture) pauseStarter() {
+	f.starterMux.HandleFunc("/", func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // The server then notices the end of the connection.
+		<-request.Context().Done()
+	})
+}
+
+// pauseCatalog returns the end of the pause.
+func (f *forwardingFixture) pauseCatalog(duration time.Duration) time.Time {
+	resumedAt := time.Now().Add(duration)
+	f.store.BeforeCall.Store(new(func(int) { time.Sleep(time.Until(resumedAt)) }))
+	return resumedAt
+}
+
+func (f *forwardingFixture) authorize() error {
+	request := httptest.NewRequestWithContext(response.AddConnection(context.Background(), nil), http.MethodGet, AuthorizationPath, nil)
+	request.ProtoMajor = 2 // HTTP/1 would write to the socket.
+	return f.sender.authorizeResource(httptest.NewRecorder(), request, f.claims, "0/0.bin", false)
+}
+
+func TestSilentOwnerLeavesTimeForALocalAuthorization(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *forwardingFixture) {
+		f.pauseStarter()
 		startedAt := time.Now()
-		err := server.authorizeResource(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, AuthorizationPath, nil), claims, "0/0.bin", false)
-		remainingTime := authorizationTimeout - time.Since(startedAt)
-		time.Sleep(time.Minute) // The heartbeats to the owner time out.
-		require.ErrorIs(t, err, kv.ErrNotFound)
-		require.Greater(t, remainingTime, senderLookupTimeout)
+		require.ErrorIs(t, f.authorize(), kv.ErrNotFound)
+		require.Greater(t, authorizationTimeout-time.Since(startedAt), senderLookupTimeout)
+	})
+}
+
+// The first refusal makes the sender take the starter for down, and itself for the stream's owner.
+func TestUnreadyStarterServesASenderWithoutMetadata(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *forwardingFixture) {
+		f.starter.Handle(f.starterMux, func() bool { return false }, func(writer http.ResponseWriter, _ *http.Request) error {
+			writer.WriteHeader(http.StatusNoContent)
+			return nil
+		})
+		require.ErrorIs(t, f.authorize(), kv.ErrNotFound, "a sender with metadata answers itself")
+		time.Sleep(time.Second) // The heartbeat is refused.
+		f.pauseCatalog(time.Minute)
+		for startedAt := time.Now(); time.Since(startedAt) < 2*maxSenderPollAge; time.Sleep(1100 * time.Millisecond) {
+			require.NoError(t, f.authorize(), "after %s", time.Since(startedAt))
+		}
+	})
+}
+
+func TestPausedStarterDoesNotDelayASlowLookup(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *forwardingFixture) {
+		f.pauseStarter()
+		require.ErrorIs(t, f.authorize(), kv.ErrNotFound)
+		time.Sleep(time.Second) // The heartbeat times out.
+		resumedAt := f.pauseCatalog(senderLookupTimeout + 100*time.Millisecond)
+		require.ErrorIs(t, f.authorize(), kv.ErrNotFound)
+		require.Equal(t, resumedAt, time.Now())
 	})
 }
