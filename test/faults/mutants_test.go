@@ -90,7 +90,11 @@ var mutants = []mutant{
 	},
 	{
 		name: "short-checkpoint", file: "internal/gateway/tus/upload.go",
-		original: "checkpoints.write(file.GetExtent()))", replacement: "checkpoints.write(spool.Extent{Size: size &^ 4095, Checksum: file.GetExtent().Checksum}))",
+		original: "checkpoints.write(file.GetExtent()))",
+		replacement: `checkpoints.write(func() spool.Extent {
+			checksum, _ := spool.ComputeChecksum(data, 0, size&^4095)
+			return spool.Extent{Size: size &^ 4095, Checksum: checksum}
+		}()))`,
 		testPackage: "./internal/gateway/tus", testName: "TestBytesThatWereNeverSyncedAreRequestedAgain", clusterOutput: string(promiseOffset),
 	},
 	{
