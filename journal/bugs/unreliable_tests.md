@@ -91,10 +91,12 @@ That build also refuted the first fix, which filtered by path alone: the probe m
 
 ## Three failures with seven concurrent jobs on 32 cores
 
-`.ci/run` now runs five. No cause below is proven.
+`.ci/run` now runs five.
 
-| Test | What it showed | Probable cause | Change |
+| Test | What it showed | Cause | Change |
 | --- | --- | --- | --- |
-| `TestDelaysNameTheViewerAndTheDisk/SharedRead` | No stall, although five homes were paused | `kill` returns before all threads have stopped | It waits for that, and uploads after its other wait. |
-| `TestNoForwardedRequestFailsWhenMetadataIsLost` | One 503 from an authorization | The owner answered late, and the sender has no cached read | None |
+| `TestDelaysNameTheViewerAndTheDisk/SharedRead` | No stall, although five homes were paused | Probably that `kill` returns before all threads have stopped | Every test's `Signal` waits for that, except in `test/faults`. |
+| `TestNoForwardedRequestFailsWhenMetadataIsLost` | One 503 from an authorization | [The product](unready_owner_stops_streams_without_metadata.md) | Fixed |
 | `TestLocalCluster` | One upload got 503 after 10 s, during a member's pause, another's power loss and a CPU shortage | Unknown | None |
+
+**Open.** 25 pauses and power losses of members in one run of `TestLocalCluster`, on 3 saturated cores, did not reproduce the last one. No write to the catalog took over 2.5 s unless its gateway was paused or cut off.

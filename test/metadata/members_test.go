@@ -151,6 +151,9 @@ func (g *memberGroup) sendSignal(signal syscall.Signal, indexes ...int) {
 	for _, index := range indexes {
 		if process := g.processes[index]; process != nil {
 			require.NoError(g.t, process.Process.Signal(signal))
+			if signal == syscall.SIGSTOP {
+				require.NoError(g.t, testcluster.WaitUntilPaused(process.Process.Pid))
+			}
 		}
 	}
 }

@@ -2,12 +2,8 @@ package operations_test
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -96,9 +92,6 @@ func (f *fixture) testDelayOfASharedRead(t *testing.T) {
 		targets = append(targets, f.cluster.Gateways[0]+listSegments(t, f.cluster.Gateways[0], record.PlaybackPath)[1].Path+"?CMCD=bl%3D1000")
 	}
 	signalHomes(syscall.SIGSTOP)
-	for _, holders := range record.Fragments[:5] {
-		require.Eventually(t, func() bool { return isProcessStopped(f.cluster.GetProcess(holders[0]).PID) }, time.Minute, time.Millisecond)
-	}
 	var requests sync.WaitGroup
 	for _, target := range targets {
 		requests.Go(func() { sendRequest(t, http.MethodGet, target, nil, nil) })
@@ -111,15 +104,6 @@ func (f *fixture) testDelayOfASharedRead(t *testing.T) {
 	for _, delay := range list.Delays {
 		require.Regexp(t, `^storage-\d+ did not answer`, delay.Cause)
 	}
-}
-
-// isProcessStopped reports whether SIGSTOP has reached all threads, which keep serving until then.
-func isProcessStopped(processID int) bool {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", processID)) // The pattern is valid.
-	return !slices.ContainsFunc(paths, func(path string) bool {
-		status, err := os.ReadFile(path)
-		return err == nil && !bytes.Contains(status, []byte(") T "))
-	})
 }
 
 // getStallRatio returns -1 without a status.
