@@ -1780,7 +1780,7 @@ components:
             startup_p99_seconds: {type: number}
             stall_ratio: {type: number}
             admission_usage: {type: number, description: The admitted load over the load at which the disks' limit begins to refuse starts.}
-            limiting_resource: {type: string, enum: [disks, disk_queues, servers, paused_viewers, gateway_cpu, descriptors, metadata, network], description: The most frequent cause of refused starts and stalls in the last few seconds. Absent without any.}
+            limiting_resource: {type: string, enum: [disks, disk_queues, servers, paused_viewers, replicas, gateway_cpu, descriptors, metadata, network], description: The most frequent cause of refused starts and stalls in the last few seconds. Absent without any.}
             limiting_nodes: {type: array, items: {type: string}, description: "The gateways or storage nodes that lack it, unless the whole fleet does."}
         shedding:
           type: object

@@ -13,6 +13,8 @@ const (
 	ResourceServers Resource = "servers"
 	// ResourcePausedViewers is the disk time that is reserved for viewers who may resume.
 	ResourcePausedViewers Resource = "paused_viewers"
+	// ResourceReplicas is the disk time that an overloaded cluster spends on missing read replicas.
+	ResourceReplicas Resource = "replicas"
 	// ResourceGatewayCPU is a gateway's processors or its memory for reads.
 	ResourceGatewayCPU Resource = "gateway_cpu"
 	// ResourceDescriptors is a gateway's limit on open files.
@@ -34,6 +36,8 @@ func (r Resource) Describe() string {
 		return "some storage nodes are at their limit"
 	case ResourcePausedViewers:
 		return "the spare disk time is reserved for viewers who have paused or left"
+	case ResourceReplicas:
+		return "the disks are overloaded, and are building read replicas that will admit more viewers"
 	case ResourceGatewayCPU:
 		return "a gateway lacks CPU time or memory"
 	case ResourceDescriptors:

@@ -96,6 +96,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, w
 		},
 		IsRecovering: l.collector.IsSuspended,
 	})
+	l.planning.replicas = l.replicas
 	return l
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/controller/repair"
+	"github.com/sovira/vodstore/internal/controller/replicas"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -34,6 +35,7 @@ type planningLoop struct {
 	peers       *peerSet
 	mover       *mover.Mover
 	repairer    *repair.Repairer
+	replicas    *replicas.Optimizer
 	planSeconds prometheus.Observer
 
 	plan         atomic.Pointer[model.Plan]
@@ -100,6 +102,7 @@ func (p *planningLoop) run(ctx context.Context) {
 		view := p.fleet.GetView()
 		input := p.takeInput(view)
 		input.AreReplicasMoving = p.mover.IsExpanding()
+		input.UsefulCopyFraction = p.replicas.MeasureUsefulFraction(p.planner.GetStatistics().PaybackSeconds)
 		p.peers.publishStep(input)
 		output := p.planner.Step(input)
 		p.planSeconds.Observe(time.Since(input.Now).Seconds())

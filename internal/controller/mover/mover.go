@@ -40,6 +40,12 @@ const (
 // commitRetryLimit keeps a short outage of the metadata store from discarding finished copies.
 const commitRetryLimit = time.Minute
 
+// minReplicaBytesPerSecond extends the timeout of a replica, whose blocks are whole objects and share the idle disk time with many others.
+const minReplicaBytesPerSecond = 1 << 20
+
+// ErrPreempted means that a copy was abandoned for more important ones. It counts as no failure.
+var ErrPreempted = errors.New("preempted")
+
 // Job creates Target: an extra copy for PurposeExtra and PurposeReplica, and otherwise a new home.
 type Job struct {
 	Purpose   Purpose
@@ -56,6 +62,8 @@ type Job struct {
 	AvoidsHome bool
 	// DisplacesHome keeps the replaced home; see IsDisplacedHome.
 	DisplacesHome bool
+	// Closing Preemption, which may be nil, ends the pull with ErrPreempted.
+	Preemption <-chan struct{}
 }
 
 // Config holds a Mover's dependencies and settings.
@@ -150,6 +158,10 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 	}
 	progress.start()
 	err := m.runSteps(ctx, job)
+	if errors.Is(err, ErrPreempted) {
+		progress.abandon()
+		return err
+	}
 	byteCount := job.Placement.EstimateCopyBytes(job.Target)
 	progress.finish(time.Now(), byteCount, err)
 	m.config.Observer.RecordCopy(job.Purpose, byteCount, err)
@@ -171,8 +183,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 			return fmt.Errorf("read public files: %w", err)
 		}
 	}
-	timeout := health.GetTransferTimeout(cmp.Or(int(job.Target.Range.Count), placement.ObjectCount))
-	if _, err := health.Call(ctx, m.config.Fleet, job.Target.Node, timeout, control.PullCopy, request); err != nil {
+	if err := m.pullCopy(ctx, job, request); err != nil {
 		return fmt.Errorf("pull: %w", err)
 	}
 	commit := catalog.Edit{Kind: catalog.CommitHome, Copy: job.Target, Home: job.Placement.GetHome(job.Target)}
@@ -192,6 +203,27 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 		return fmt.Errorf("commit: %w", err)
 	}
 	return nil
+}
+
+func (m *Mover) pullCopy(ctx context.Context, job Job, request *control.PullRequest) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-job.Preemption:
+			cancel(ErrPreempted)
+		case <-ctx.Done():
+		}
+	}()
+	timeout := health.GetTransferTimeout(cmp.Or(int(request.Target.Range.Count), request.Placement.ObjectCount))
+	if request.Target.IsReplica() {
+		timeout += time.Duration(job.Placement.EstimateCopyBytes(job.Target)/minReplicaBytesPerSecond) * time.Second
+	}
+	_, err := health.Call(ctx, m.config.Fleet, request.Target.Node, timeout, control.PullCopy, request)
+	if err != nil && errors.Is(context.Cause(ctx), ErrPreempted) {
+		return ErrPreempted
+	}
+	return err
 }
 
 // buildPullRequest lists as sources the homes, the unreferenced copies, and the extra copies in the target's range.

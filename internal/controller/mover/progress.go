@@ -31,6 +31,12 @@ func (m *progressMeter) start() {
 	}
 }
 
+func (m *progressMeter) abandon() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.totals.Running--
+}
+
 func (m *progressMeter) finish(now time.Time, byteCount int64, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -25,7 +25,7 @@ const (
 // planAdmission sets the load that new streams may add, such that the admitted streams fit both now
 // and after the worst pause of one server per video. Invariant: in both cases, no server's load plus its
 // headroom exceeds its limit, and the cluster's headroom also leaves room for the load that is still to come.
-func (p *Planner) planAdmission(balance *optimizer.Balance) {
+func (p *Planner) planAdmission(balance *optimizer.Balance, usefulCopyFraction, elapsed float64) {
 	// The load of few viewers is noisy, and each of its dips would admit another.
 	noise := 0.5 / math.Sqrt(max(p.totals.requestRate/viewerRate, 25))
 	sustainedLimit := min(utilizationLimit, 1-noise) - p.fleet.computeReservedUtilization()
@@ -82,7 +82,12 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	reserve, presentLoad := playingReserve+pausedReserve, max(p.totals.presentLoad, viewerRate)
 	playingUsage, reserveFactor := p.statistics.AdmissionUsage*(1+playingReserve/presentLoad), 1+reserve/presentLoad
 	p.statistics.AdmissionUsage *= reserveFactor
-	lastingHeadroom := max(0, clusterHeadroom-reserve)
+	if len(p.videos.premiereStates) > 0 {
+		usefulCopyFraction = 0 // Its audience will not come back later.
+	}
+	unlentHeadroom := max(0, clusterHeadroom-reserve)
+	lastingHeadroom := p.lending.lendHeadroom(unlentHeadroom, presentLoad, p.totals.offeredLoad, usefulCopyFraction, elapsed)
+	p.statistics.PaybackSeconds = p.lending.getPaybackSeconds()
 	// The averages of a new planner have few samples, and an admission on their error is irrevocable.
 	confidentHeadroom := lastingHeadroom * min(1, p.videos.age/rateTimeConstantSeconds)
 	// Viewers also fall silent when a CDN begins to serve them, which only further starts can show.
@@ -98,6 +103,8 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		LastingHeadroom:    lastingHeadroom,
 	}
 	switch {
+	case unlentHeadroom > 2*lastingHeadroom && unlentHeadroom > model.PlanSeconds*p.totals.offeredLoad:
+		p.plan.Admission.LimitingResource = api.ResourceReplicas
 	case pausedReserve > 0 && clusterHeadroom-playingReserve > 2*lastingHeadroom:
 		p.plan.Admission.LimitingResource = api.ResourcePausedViewers
 	case burstHeadroom < lastingHeadroom || usage > pausedUsage && p.isCongested():

@@ -39,6 +39,7 @@ type Planner struct {
 	urgentCopyProposedAt time.Time // the last proposal of an extra copy for a crowd
 	statistics           Statistics
 	shedding             shedding
+	lending              lending
 }
 
 // New returns a Planner for one term of leadership.
@@ -84,7 +85,7 @@ func (p *Planner) Step(input Input) Output {
 	p.plan = &model.Plan{ID: uint64(p.now.UnixNano()), Servers: p.planServers(balance)}
 	p.statistics = p.computeStatistics(balance)
 	p.planShedding(input.Demand, elapsed)
-	p.planAdmission(balance)
+	p.planAdmission(balance, input.UsefulCopyFraction, elapsed)
 
 	output := Output{Plan: p.plan}
 	if !input.IsLoadingPlacements {

@@ -80,6 +80,9 @@ type Input struct {
 	IsLoadingPlacements bool
 	// AreReplicasMoving means that read replicas are moving to new nodes.
 	AreReplicasMoving bool `cbor:"-"`
+	// UsefulCopyFraction is the fraction of the possible copies that missing read replicas would use,
+	// of those that pay back within the last Statistics.PaybackSeconds.
+	UsefulCopyFraction float64 `cbor:"-"`
 	// IsShadow means that the step only keeps a standby's state current. It proposes nothing.
 	IsShadow bool
 }
@@ -153,6 +156,8 @@ type Statistics struct {
 	PeakUtilization float64
 	// AdmissionUsage is the load over the load at which starts begin to be refused.
 	AdmissionUsage float64
+	// PaybackSeconds is the time in which a read replica must save its cost to get disk time before new starts. It is 0 without an overload.
+	PaybackSeconds float64
 	ExtraCopies    int
 	ExtraBytes     int64
 	Shedding       model.SheddingStatus

@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -31,7 +33,11 @@ func (r *ranking) listFiles(placement *video.Placement, ranges []replica.Range, 
 }
 
 // addition is a result of listFiles. It supersedes replaced, unless that is the zero Copy.
-type addition struct{ target, replaced video.Copy }
+type addition struct {
+	target, replaced video.Copy
+	// priority is the disk time that it would have saved the counted views, over that of its creation. sortAdditions sets it.
+	priority float64
+}
 
 func (a addition) countAddedBytes(placement *video.Placement) int64 {
 	if !a.replaced.IsReplica() {
@@ -87,6 +93,26 @@ func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range
 	slices.Reverse(planned.additions) // A run leaves the head only once it has its own file.
 	planned.removals = append(planned.removals, unmatched...)
 	return planned
+}
+
+// sortAdditions orders the additions of planChanges by descending priority.
+func (r *ranking) sortAdditions(version assessedVersion, additions []addition) {
+	withEarlier, lowestPriority := video.Placement{Extras: slices.Clone(version.Extras)}, math.Inf(1)
+	for index := range additions {
+		next := &additions[index]
+		var gain float64
+		for _, part := range version.ranges {
+			if containsRange(next.target, part.Objects) && !containsRange(next.replaced, part.Objects) {
+				gain += float64(part.Bytes) * getReplicaGain(part, next.target.IsAlternate(), countReplicas(&withEarlier, part.Objects).primary)
+			}
+		}
+		next.priority = version.views * gain / replica.EstimateCopySeconds(r.model.Disk, 1, version.EstimateCopyBytes(next.target))
+		if lowestPriority = min(lowestPriority, next.priority); !isSubset(next.replaced, next.target) {
+			next.priority = lowestPriority // The ranges that it drops may be in an earlier addition.
+		}
+		withEarlier.Extras = append(withEarlier.Extras, next.target)
+	}
+	slices.SortStableFunc(additions, func(a, b addition) int { return cmp.Compare(b.priority, a.priority) })
 }
 
 // omitSavings returns the changes that are worth making while the budget has room. A replica under the threshold

@@ -17,9 +17,11 @@ const (
 	minLoadedUtilization, maxIdleSpeedup = 0.05, 3
 	// Idle disks allow tasksPerIdleDisk concurrent tasks each. From busyUtilization up, disksPerBusyTask disks share one.
 	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
-	// While the space is being filled, disksPerViewedTask disks share a task for a video with views, however busy they are.
-	disksPerViewedTask = 8
-	maxConcurrentTasks = 2048
+	// While the space is being filled, each disk has one task for every spareTimePerTask of its time below fullUtilization.
+	// With fewer, disks idle while each copy waits for its busiest disk. With more, the best files finish later.
+	fullUtilization, spareTimePerTask = 0.97, 0.07
+	minFillingTasks, maxFillingTasks  = 0.125, 3
+	maxConcurrentTasks                = 4096
 )
 
 // fleetSummary describes the storage nodes. The counts and the means are of those that are up.
@@ -141,8 +143,10 @@ func (f *fleetSummary) getTaskLimit(idleFraction float64) float64 {
 	return min((1.0/disksPerBusyTask+tasksPerIdleDisk*idleFraction*idleFraction*idleFraction)*float64(max(f.diskCount, 1)), maxConcurrentTasks)
 }
 
-func (f *fleetSummary) getViewedTaskLimit() int {
-	return min(max(f.diskCount/disksPerViewedTask, 1), maxConcurrentTasks)
+// getFillingTaskLimit allows the tasks that use all the time that playback leaves.
+func (f *fleetSummary) getFillingTaskLimit() float64 {
+	tasksPerDisk := min(max((fullUtilization-f.utilization)/spareTimePerTask, minFillingTasks), maxFillingTasks)
+	return max(1, min(tasksPerDisk*float64(f.diskCount), 2*maxPullsPerNode*float64(f.nodeCount), maxConcurrentTasks))
 }
 
 // isReadable reports whether the homes can supply a replica. If not, existing ones may hold the only instance of an object.

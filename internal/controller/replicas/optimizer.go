@@ -7,6 +7,7 @@
 package replicas
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,8 @@ type Config struct {
 	IsRecovering func() bool
 }
 
+var noRoomObstacle = fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*replica.SpareFraction)
+
 // fleetState is immutable.
 type fleetState struct {
 	fleetSummary
@@ -49,7 +52,9 @@ type fleetState struct {
 	obstacle     string
 	idleFraction float64
 	isRepairing  bool
-	capacities   capacityTable
+	// preemption is closed when repairs begin. It is nil during them.
+	preemption chan struct{}
+	capacities capacityTable
 }
 
 // Optimizer is safe for concurrent use.
@@ -126,6 +131,12 @@ func (o *Optimizer) updateFleet() {
 	}
 	next.isRepairing = o.config.IsRepairing()
 	next.obstacle, next.idleFraction = o.findObstacle(&next.fleetSummary), next.getIdleFraction(next.isRepairing)
+	switch previous := o.fleet.Load().preemption; {
+	case next.isRepairing && previous != nil:
+		defer close(previous) // The tasks that end must see the lower limit.
+	case !next.isRepairing:
+		next.preemption = cmp.Or(previous, make(chan struct{}))
+	}
 	o.fleet.Store(next)
 	o.allowance.addTime(loop.CheckInterval)
 }
@@ -136,10 +147,10 @@ func (o *Optimizer) findObstacle(fleet *fleetSummary) string {
 		return "they are turned off by --policy or --extra-copy-fraction"
 	case !fleet.prefersWindows || !o.popularity.hasDisk():
 		return "the storage nodes have measured no seeks"
-	case !fleet.hasRoom:
-		return fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*replica.SpareFraction)
 	case o.config.IsRecovering():
 		return "the catalog is being recovered"
+	case !fleet.hasRoom:
+		return noRoomObstacle
 	}
 	return ""
 }

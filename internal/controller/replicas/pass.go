@@ -59,9 +59,10 @@ func (o *Optimizer) scanShard(ctx context.Context, shardIndex int, ranked *ranki
 
 // taskFinder collects the versions that differ from a ranking.
 type taskFinder struct {
-	ranking   *ranking
-	view      *health.View
-	canCreate bool
+	ranking *ranking
+	view    *health.View
+	// lacksRoom means that only full disks prevent additions.
+	canCreate, lacksRoom bool
 	// tasks holds the best of foundCount.
 	tasks      []task
 	foundCount int
@@ -73,13 +74,21 @@ type taskFinder struct {
 func (f *taskFinder) considerVersion(version assessedVersion) {
 	planned := f.ranking.planChanges(version.Placement, version.ranges, version.views)
 	isNeeded := len(planned.removals) > 0 || f.canCreate && (f.canPlaceAddition(version.Placement, planned.additions) || needsRuns(version.Placement))
-	if !isNeeded || !isReadable(version.Placement, f.view) {
+	// An addition that fits on no node needs the bytes of worse replicas.
+	isLacking := (f.canCreate || f.lacksRoom) && len(planned.additions) > 0
+	if !isNeeded && !isLacking || !isReadable(version.Placement, f.view) {
+		return
+	}
+	addedBytes := planned.countAddedBytes(version.Placement)
+	if f.addedBytes += max(0, addedBytes); !isNeeded {
 		return
 	}
 	f.foundCount++
 	next := newTask(&version.Record, version.views)
-	if addedBytes := planned.countAddedBytes(version.Placement); addedBytes >= 0 {
-		f.addedBytes += addedBytes
+	if addedBytes >= 0 {
+		if f.ranking.sortAdditions(version, planned.additions); len(planned.additions) > 0 {
+			next.priority = planned.additions[0].priority
+		}
 	} else if next.priority = -1 / (1 + version.views); len(planned.omitSavings(version).removals) == 0 {
 		next.isSaving = true
 		f.savingCount++

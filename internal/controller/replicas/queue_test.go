@@ -78,18 +78,37 @@ func TestRefillReadsOneShardAndStartsWithItsMostViewedVideo(t *testing.T) {
 	require.Equal(t, []any{int64(100), 100, formatVideoID(0)}, []any{c.readCount.Load(), waitingCount, first.reference.ID})
 }
 
-func TestViewedVideosGoFirstAndRunOnBusyDisks(t *testing.T) {
+func TestUrgentTasksAreMergedAndTheMostViewedGoFirst(t *testing.T) {
 	queue := newTaskQueue()
-	queue.replacePassTasks([]task{{reference: video.Reference{ID: "unwatched"}, priority: replica.PriorViews}, {reference: video.Reference{ID: "warm"}, priority: 5}})
+	queue.replacePassTasks([]task{{reference: video.Reference{ID: "rising"}, priority: 2}, {reference: video.Reference{ID: "warm"}, priority: 5}})
+	for _, views := range []float64{2, 4, 9, 8} {
+		queue.pushUrgent("rising", views)
+	}
+	require.Equal(t, []task{{reference: video.Reference{ID: "rising"}, priority: 9}}, queue.urgent.tasks)
 	for index := range maxUrgentTasks {
 		queue.pushUrgent(formatVideoID(index), replica.PriorViews)
 	}
-	queue.pushUrgent("rising", 9)
 	queue.pushUrgent("viewed", replica.PriorViews+1)
-	queue.running[video.Reference{ID: "began-on-idle-disks"}] = true
 	for _, expected := range []string{"rising", "warm", "viewed", ""} {
-		started, _ := queue.startTask(taskLimits{count: 1, viewedCount: 3})
+		started, _ := queue.startTask(taskLimits{count: 3})
 		require.Equal(t, expected, started.reference.ID)
+	}
+	waitingCount, _ := queue.countTasks()
+	require.Equal(t, maxUrgentTasks-2, waitingCount)
+}
+
+func TestTaskYieldsToABetterOneAndContinuesLater(t *testing.T) {
+	queue, limits := newTaskQueue(), taskLimits{count: 1}
+	hot, warm := video.Reference{ID: "hot"}, video.Reference{ID: "warm"}
+	queue.replacePassTasks([]task{{reference: hot, priority: 50}, {reference: warm, priority: 6}})
+	queue.startTask(limits)
+	require.Equal(t, []bool{true, true, false}, []bool{queue.startAddition(hot, 50), queue.startAddition(hot, 5), queue.startAddition(hot, 2)})
+	require.Equal(t, []float64{0.5, 0.25, 0}, []float64{queue.measureUsefulFraction(1, 4), queue.measureUsefulFraction(3, 4), queue.measureUsefulFraction(7, 4)})
+	queue.finishTask(hot, true)
+	for _, expected := range []task{{reference: warm, priority: 6}, {reference: hot, priority: 2}, {}} {
+		started, _ := queue.startTask(limits)
+		require.Equal(t, expected, started)
+		queue.finishTask(started.reference, false)
 	}
 }
 

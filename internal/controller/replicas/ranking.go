@@ -104,6 +104,15 @@ func getBonus(exists bool) float64 {
 	return 1
 }
 
+// getReplicaGain returns the Gain of one more replica of a range that has primaryCount.
+func getReplicaGain(part replica.Range, isAlternate bool, primaryCount int) float64 {
+	if isAlternate {
+		return part.GetAlternateGain()
+	}
+	// The nth replica serves 1/n of the reads, and only some of those would otherwise overflow to fragments.
+	return part.Gain / float64((primaryCount+1)*(primaryCount+1))
+}
+
 // visitCandidates visits the replicas that the version could use, existing or not.
 func (r *ranking) visitCandidates(placement *video.Placement, ranges []replica.Range, views float64, visit func(candidate)) {
 	var leadingLoads [video.MaxRunCount]float64
@@ -127,8 +136,7 @@ func (r *ranking) visitCandidates(placement *video.Placement, ranges []replica.R
 			if copyIndex > 0 && (bonus*views < minEvidenceViews || bonus*load <= float64(copyIndex)*maxDiskShare*r.diskLoad) {
 				break
 			}
-			// The nth replica serves 1/n of the reads, and only some of those would otherwise overflow to fragments.
-			visit(candidate{Range: part, copyIndex: copyIndex, score: bonus * weight * part.Gain / float64((copyIndex+1)*(copyIndex+1))})
+			visit(candidate{Range: part, copyIndex: copyIndex, score: bonus * weight * getReplicaGain(part, false, copyIndex)})
 		}
 		if copyIndex == 1 && r.maxCopyCount > 1 {
 			visit(candidate{Range: part, copyIndex: alternateIndex, score: getBonus(held.alternate > 0) * weight * part.GetAlternateGain()})

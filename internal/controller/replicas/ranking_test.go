@@ -106,6 +106,24 @@ func TestPopularRangesGetReplicasAndTheHottestSeveral(t *testing.T) {
 	require.Equal(t, []int{1, 1, 0}, []int{getCount(30, 0), getCount(30, 140), getCount(996, 140)})
 }
 
+func TestFilesThatSaveMostForTheirCostAreAddedFirst(t *testing.T) {
+	l := newLibrary(2)
+	sortFiles := func(views float64) []addition {
+		version := l.versions[0]
+		version.views = views
+		additions := l.planChanges(version.Placement, version.ranges, version.views).additions
+		l.sortAdditions(version, additions)
+		return additions
+	}
+	l.diskLoad = math.Inf(1)
+	warm, cold, runs := sortFiles(6), sortFiles(replica.PriorViews), l.versions[0].Runs
+	require.True(t, containsRange(warm[0].target, runs[5].Segments), "the audio is first")
+	require.True(t, warm[len(warm)-1].target.IsAlternate())
+	topRung := slices.IndexFunc(warm, func(next addition) bool { return containsRange(next.target, runs[4].Segments) })
+	require.Greater(t, cold[0].priority, warm[topRung].priority)
+	require.InDelta(t, 0, math.Log(cold[0].priority/replica.PriorViews), math.Log(4), "views stand in for an unknown priority")
+}
+
 func TestNoiseCausesFewWritesAndTheBudgetHolds(t *testing.T) {
 	l, random := newLibrary(500), rand.New(rand.NewPCG(1, 1))
 	l.setZipfViews()

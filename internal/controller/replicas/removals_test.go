@@ -42,12 +42,24 @@ func TestReplicasThatFitInTheBudgetAreNotRemoved(t *testing.T) {
 	c.popularity.setDisk(slowDisk)
 	c.config.BudgetFraction = new(0.6)
 	c.countPassTasks(t)
-	for _, queued := range c.queue.fromPass {
-		require.Positive(t, queued.priority, "it frees bytes")
-	}
+	require.Empty(t, c.queue.freeing)
 	c.config.BudgetFraction = new(0.4)
 	c.countPassTasks(t)
-	require.Negative(t, c.queue.fromPass[0].priority)
+	require.Negative(t, c.queue.freeing[0].priority)
+}
+
+func TestAdditionsThatFitOnNoDiskCountAsLacking(t *testing.T) {
+	c := newSyntheticCatalog(300, 1, 24)
+	c.fleet.Store(&fleetState{fleetSummary: fleetSummary{spaceBytes: 1e9}})
+	for _, server := range c.view.Registered {
+		setFreeBytes(server, 0)
+	}
+	ranked := c.rankVideos(t, c.lastPass.Load().ranking)
+	for obstacle, isLacking := range map[string]bool{"": true, noRoomObstacle: true, "the catalog is being recovered": false} {
+		finder := c.newTaskFinder(ranked, passConditions{obstacle: obstacle})
+		require.NoError(t, c.scanShard(t.Context(), 0, ranked, finder.considerVersion))
+		require.Equal(t, []any{0, isLacking}, []any{finder.foundCount, finder.addedBytes > 0}, "obstacle=%q", obstacle)
+	}
 }
 
 func TestOnlyRedundantReplicasAreRemovedWhileSpaceIsLeft(t *testing.T) {

@@ -72,7 +72,7 @@ func (o *Optimizer) startMovePlanner() *movePlanner {
 }
 
 func (o *Optimizer) newTaskFinder(ranked *ranking, conditions passConditions) taskFinder {
-	return taskFinder{ranking: ranked, view: o.getView(), canCreate: conditions.obstacle == ""}
+	return taskFinder{ranking: ranked, view: o.getView(), canCreate: conditions.obstacle == "", lacksRoom: conditions.obstacle == noRoomObstacle}
 }
 
 func (o *Optimizer) runPasses(ctx context.Context) {

@@ -12,11 +12,19 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-// maxTaskDelay bounds the delay that keeps the mean number of tasks at a limit below 1.
-const maxTaskDelay = 5 * time.Second
+const (
+	// maxTaskDelay bounds the delay that keeps the mean number of tasks at a limit below 1.
+	maxTaskDelay = 5 * time.Second
+	// minCountedViews is the estimate for a video with about one counted view.
+	minCountedViews = replica.PriorViews + 0.5
+)
+
+// errYielded ends a task whose next addition is worth much less than another task.
+var errYielded = errors.New("yielded to a task of higher priority")
 
 // watchUploads queues each upload soon after its commit, until ctx ends. The catalog keeps finished intents for minutes.
 func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
@@ -53,17 +61,31 @@ func (o *Optimizer) estimateNewViews(videoID string) float64 {
 	return o.popularity.estimateViews(&video.Record{ID: videoID, CreatedAt: time.Now()}, o.lastPass.Load().ranking.videoCount)
 }
 
-// getTaskLimits also returns the limit on the mean number of ordinary tasks, which may be below 1.
+// getTaskLimits also returns the limit on the mean number of tasks, which may be below 1.
 func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit float64) {
 	fleet, isReplacing := o.fleet.Load(), o.isReplacing()
-	if o.config.Mover.IsExpanding() {
+	switch {
+	case o.config.Mover.IsExpanding():
 		meanLimit = fleet.getTaskLimit(0)
-	} else if meanLimit = fleet.getTaskLimit(fleet.idleFraction); !isReplacing && !fleet.isRepairing {
-		limits.viewedCount = fleet.getViewedTaskLimit()
+	case isReplacing || fleet.isRepairing:
+		meanLimit = fleet.getTaskLimit(fleet.idleFraction)
+	default:
+		meanLimit = fleet.getFillingTaskLimit()
 	}
 	limits.count, limits.isThrottled = max(int(meanLimit), 1), isReplacing && !o.allowance.exceeds(passReserve)
 	limits.isSpent = o.accounts.getCommitted().bytes > ranked.getRankedBytes()
 	return limits, meanLimit
+}
+
+// MeasureUsefulFraction returns the fraction of the concurrent copies that can be of missing replicas which save
+// their own disk time within paybackSeconds of saturated disks.
+func (o *Optimizer) MeasureUsefulFraction(paybackSeconds float64) float64 {
+	fleet, ranked := o.fleet.Load(), o.lastPass.Load().ranking
+	if paybackSeconds == 0 || ranked.diskLoad == 0 || fleet.obstacle != "" || fleet.isRepairing || !o.isFilling() || o.config.Mover.IsExpanding() {
+		return 0
+	}
+	// The counted views amount to diskLoad seconds of saturated disks.
+	return o.queue.measureUsefulFraction(ranked.diskLoad/paybackSeconds, int(fleet.getFillingTaskLimit()))
 }
 
 // runTasks starts queued tasks until ctx ends, and waits for them.
@@ -76,14 +98,16 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 			if next, found := o.queue.startTask(limits); found {
 				reference := next.reference
 				group.Go(func() {
-					defer o.queue.finishTask(next)
 					startedAt := time.Now()
-					if err := o.runTask(ctx, reference); !errors.Is(err, kv.ErrNotFound) {
+					err := o.runTask(ctx, reference)
+					hasYielded := errors.Is(err, errYielded) || errors.Is(err, mover.ErrPreempted)
+					if !hasYielded && !errors.Is(err, kv.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
 					}
-					if limit < 1 && (limits.viewedCount == 0 || !next.isViewed()) {
+					if limit < 1 {
 						wait.Sleep(ctx, min(time.Duration((1/limit-1)*float64(time.Since(startedAt))), maxTaskDelay))
 					}
+					o.queue.finishTask(reference, hasYielded)
 				})
 				continue
 			}
@@ -105,7 +129,7 @@ func (o *Optimizer) loadPlacement(ctx context.Context, reference video.Reference
 
 // runTask reloads the version and decides again, so a stale task costs only time.
 func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) error {
-	view := o.getView()
+	view, preemption := o.getView(), o.fleet.Load().preemption
 	placement, err := o.loadPlacement(ctx, reference)
 	if err != nil || !isReadable(placement, view) {
 		return err
@@ -132,11 +156,16 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 			return err
 		}
 	}
+	ranked.sortAdditions(version, planned.additions)
 	for _, next := range planned.additions {
 		if o.fleet.Load().obstacle != "" {
 			break
 		}
-		if err := o.addReplica(ctx, ranked, &version, next, !isNew && o.isReplacing()); err != nil {
+		// After a removal, the additions may have to cover its ranges.
+		if !o.queue.startAddition(reference, next.priority) && o.isFilling() && len(planned.removals) == 0 {
+			return errYielded
+		}
+		if err := o.addReplica(ctx, ranked, &version, next, !isNew && o.isReplacing(), preemption); err != nil {
 			return err
 		}
 	}
@@ -154,7 +183,7 @@ func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion,
 }
 
 // addReplica does nothing if the budget or the nodes have no room for the replica. isCharged applies to the allowance.
-func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool) error {
+func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool, preemption <-chan struct{}) error {
 	// The new and the replaced replica are estimated apart, since they will not share the reads.
 	added, previous, target := version.omitReplica(next.replaced).estimateUsage(ranked, next.target), *version, next.target
 	if target.Node = o.accounts.reserveNode(o.getView(), o.fleet.Load().capacities, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
@@ -165,7 +194,9 @@ func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *as
 	} else if o.isFilling() && o.lastPass.Load().isUnsettled() {
 		o.allowance.chargeCost(-correctionShare * cost)
 	}
-	job := mover.Job{Target: target, IsPreferred: version.views >= minViewedPriority && !o.fleet.Load().isRepairing}
+	// The many copies of a fill would starve all others if they were preferred.
+	isPreferred := version.views >= minCountedViews && !o.fleet.Load().isRepairing && !o.isFilling()
+	job := mover.Job{Target: target, IsPreferred: isPreferred, Preemption: preemption}
 	if err := o.createReplica(ctx, version, job, added); err != nil || !next.replaced.IsReplica() {
 		return err
 	}

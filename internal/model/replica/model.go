@@ -57,6 +57,8 @@ type byteTimes struct{ fragments, replica float64 }
 
 // Model is immutable.
 type Model struct {
+	// Disk is the typical disk.
+	Disk     model.Disk
 	requests requestModel
 	// times is indexed by the size class of video.SegmentSeconds of a run, and by the phase.
 	times [sizeClassCount][model.PhaseCount]byteTimes
@@ -64,7 +66,7 @@ type Model struct {
 
 // NewModel returns the model of a typical disk and of the viewers. bitrateShares may be empty.
 func NewModel(disk model.Disk, profile *model.ViewingProfile, bitrateShares []api.BitrateShare) *Model {
-	m := &Model{requests: newRequestModel(profile, bitrateShares)}
+	m := &Model{Disk: disk, requests: newRequestModel(profile, bitrateShares)}
 	report := selection.BlockReport{Positioning: time.Duration(disk.Positioning.Mean() * float64(time.Second)), SecondsPerByte: disk.SecondsPerByte}
 	for class := range m.times {
 		size := math.Exp2((float64(class) + 0.5) / sizeClassesPerOctave)

@@ -1,0 +1,62 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/model"
+)
+
+// lendingAudience is a fluid audience on a cluster whose admission limit is a load of 1.
+type lendingAudience struct {
+	lending
+	load float64
+	// retryFraction of the refused starts is offered again.
+	retryFraction, retriedLoad float64
+}
+
+// run returns the fraction of the demand that was not admitted.
+func (a *lendingAudience) run(seconds int, demand, usefulFraction float64) float64 {
+	const sessionSeconds = 200
+	var admittedLoad float64
+	for range seconds {
+		offered := demand/sessionSeconds + a.retriedLoad
+		admitted := min(offered, a.lendHeadroom(max(0, 1-a.load), max(a.load, 1e-9), offered, usefulFraction, 1)/model.PlanSeconds)
+		a.load, a.retriedLoad, admittedLoad = a.load*(1-1.0/sessionSeconds)+admitted, a.retryFraction*(offered-admitted), admittedLoad+admitted
+	}
+	return 1 - admittedLoad*sessionSeconds/demand/float64(seconds)
+}
+
+func TestNothingIsLentWithoutAnOverload(t *testing.T) {
+	var audience lendingAudience
+	require.InDelta(t, 0, audience.run(3600, 0.95, 1), 1e-9)
+	audience.run(20, 3, 1)
+	require.Zero(t, audience.share, "after a short surge")
+}
+
+func TestLentShareFollowsTheUsefulCopiesAndTheExcessDemand(t *testing.T) {
+	for _, test := range []struct{ demand, usefulFraction, expectedLoad float64 }{{3, 1, 0.5}, {3, 0.2, 0.9}, {3, 0, 1}, {1.2, 1, 0.8}} {
+		audience := lendingAudience{lending: lending{overloadSeconds: 3600}, load: 1}
+		audience.run(3000, test.demand, test.usefulFraction)
+		require.InDelta(t, test.expectedLoad, audience.load, 0.04, "%+v", test)
+	}
+}
+
+func TestLendingEndsWithTheOverloadDespiteRetries(t *testing.T) {
+	for retryFraction, recoverySeconds := range map[float64]int{0: 300, 0.9: 1200} {
+		audience := lendingAudience{retryFraction: retryFraction}
+		audience.run(700, 3, 1)
+		require.Greater(t, audience.share, 0.4)
+		audience.run(recoverySeconds, 0.8, 1)
+		require.InDelta(t, 0, audience.run(600, 0.8, 1), 1e-3, "retry_fraction=%v", retryFraction)
+	}
+}
+
+func TestIdleHoursResetThePaybackTime(t *testing.T) {
+	var audience lendingAudience
+	audience.run(4*3600, 2, 0)
+	require.InEpsilon(t, paybackFactor*4*3600, audience.getPaybackSeconds(), 0.05)
+	audience.run(12*3600, 0.5, 0)
+	require.Zero(t, audience.overloadSeconds)
+}
