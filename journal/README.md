@@ -25,6 +25,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [assigned-memory](assigned-memory.md): Memory and flash assigned by view counts.
 - [alternate-replicas](alternate-replicas.md): A second replica of the most read ranges.
 - [replica-build-order](replica-build-order.md): Getting the most valuable replicas first.
+- [replica-build-rate](replica-build-rate.md): Building replicas while the cluster is in use.
 - [switch-forecast](switch-forecast.md): Windows that end where players switch.
 
 ## Scheduling and admission
