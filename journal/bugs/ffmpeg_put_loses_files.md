@@ -12,6 +12,6 @@
 
 **Cost.** Pipelined files are stored one at a time. A commit waits until such a connection has closed or been idle for 1 s.
 
-**Open.** Through a proxy or several gateways, files can still be dropped and an earlier playlist can win. The commit then fails, unless all files were dropped.
+**Open.** Through a proxy or several gateways, files can still be dropped and an earlier playlist can win. The commit then fails, unless all files were dropped. `TestEncoders/ReorderedPlaylists` is the expected failure.
 
 **What failed.** An earlier note held that no server slower than ffmpeg could prevent this. With `-hls_flags single_file`, ffmpeg 5.1 sends an empty PUT, and the data in a POST without its options; the commit refuses the empty file.

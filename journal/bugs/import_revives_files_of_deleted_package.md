@@ -28,3 +28,4 @@ The catalog keeps an [origin](../import-plan.md#where-membership-is-recorded) fo
 
 **Test.** `TestAccess/Import/WithdrawnVariants`, `TestImportOmitsDeletedVideoInNewTitle`. **Cost.** One catalog key for each such package.
 A package that v0.7.0 imported has no origin until the next import with its work directory skips or omits it. If that is lost before, only names protect its variants.
+`WithdrawnVariants/rebuilt` is the expected failure for a missing origin.

@@ -12,4 +12,4 @@
 
 **Cost.** These calls get 503 after 50 s instead of at once.
 
-**Open.** After a longer outage, only the gateway's log shows the loss.
+**Open.** After a longer outage, only the gateway's log shows the loss. `TestEncoders/LostSingleFile` is the expected failure.

@@ -147,11 +147,12 @@ func (f *fixture) testImportOmitsMembersOfDeletedPackage(t *testing.T) {
 
 func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 	for name, test := range map[string]struct {
-		variant                   string
-		isOld, isLost, isReplaced bool
+		variant                                string
+		isOld, isLost, isReplaced, lacksOrigin bool
 	}{
 		"unnamed": {variant: "8f3a"}, "replaced": {variant: "ep1_a", isReplaced: true}, "old": {variant: "ep1_a", isOld: true},
 		"old-unnamed": {variant: "8f3a", isOld: true}, "lost": {variant: "ep1_a", isLost: true}, "lost-unnamed": {variant: "8f3a", isLost: true},
+		"rebuilt": {variant: "8f3a", isLost: true, lacksOrigin: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket := f.startBucket(t, "withdrawn-"+name+"-", nil)
@@ -175,6 +176,16 @@ func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 				f.requireSuccess(t, "delete", id)
 			}
 			bucket.removeEpisode("show", "ep1")
+			if test.lacksOrigin {
+				result := bucket.runImport(0, "1 already stored", f.startInterceptingProxy(t, func(request *http.Request) {
+					if request.Method == http.MethodGet && request.URL.Path == "/v1/origins" { // A rebuild without a backup has lost them.
+						request.URL.RawQuery = "directory=s3://media/empty/"
+					}
+				})...)
+				if strings.Contains(result.stderr, "1 uploaded") {
+					t.Skip("known issue import_revives_files_of_deleted_package: the variant has become a video")
+				}
+			}
 			bucket.runImport(0, "0 uploaded, 1 already stored, 0 failed; 1 omitted")
 			bucket.removeObjects("show/" + test.variant + ".m3u8") // Its segment is now a video file.
 			bucket.putEpisode("show", "ep10")

@@ -34,6 +34,8 @@ func TestEncoders(t *testing.T) {
 	t.Run("SeenFailure", h.testSeenFailure)
 	t.Run("WritesInProgress", h.testWritesInProgress)
 	t.Run("WritesThatNeverArrive", h.testWritesThatNeverArrive)
+	t.Run("ReorderedPlaylists", h.testReorderedPlaylists)
+	t.Run("LostSingleFile", h.testLostSingleFile)
 	t.Run("PersistentConnection", h.testPersistentConnection)
 	t.Run("Outage", h.testOutage)
 	t.Run("KilledGateway", h.testKilledGateway)
@@ -165,6 +167,32 @@ func (h *harness) testWritesThatNeverArrive(t *testing.T) {
 			t.Skip("known issue s3_commit_hides_lost_encoder_writes: an uncommitted encoding fills the gap of a write that has reached no gateway")
 		}
 	})
+}
+
+// testReorderedPlaylists delivers ffmpeg's earlier playlist last, as a balancer can.
+func (h *harness) testReorderedPlaylists(t *testing.T) {
+	const prefix, key = "vod/reordered/", "vod/reordered/r/index.m3u8"
+	objects := buildPackage(prefix, 2)
+	h.putObjects(t, objects)
+	for index, playlist := range [][]byte{objects[key], bytes.TrimSuffix(objects[key], []byte("#EXTINF:4.0,\n1.ts\n#EXT-X-ENDLIST\n"))} {
+		status, body := sendRequest(t, http.MethodPut, h.S3Endpoints[index]+"/media/"+key, h.Token, playlist, "User-Agent", "Lavf/59.27.100")
+		require.Equal(t, http.StatusOK, status, body)
+	}
+	if status, _ := sendRequest(t, http.MethodPut, h.S3Endpoints[1]+"/media/"+prefix+"_COMMIT", h.Token, nil); status/100 == 4 {
+		t.Skip("known issue ffmpeg_put_loses_files: the earlier playlist has won, so the commit fails")
+	}
+	h.requirePublished(t, prefix, objects)
+}
+
+// testLostSingleFile fails the write by its checksum, because an outage would take 50 s.
+func (h *harness) testLostSingleFile(t *testing.T) {
+	const key = "files/lost-file.mp4"
+	require.Equal(t, http.StatusBadRequest, readStatus(t, h.sendPut(t, key, media.GenerateDemo(), ffmpegHeaders+wrongChecksum)))
+	staged, err := h.api.ListStaged(t.Context(), bucket)
+	require.NoError(t, err)
+	if !slices.ContainsFunc(staged, func(listed api.StagedPrefix) bool { return listed.Prefix == key }) {
+		t.Skip("known issue s3_single_file_put_fails_in_outage: no listing shows the loss of ffmpeg's single file")
+	}
 }
 
 func (h *harness) testPersistentConnection(t *testing.T) {
