@@ -134,11 +134,12 @@ func isRestrictingField(name string) bool {
 
 // checkTrailers refuses the announced ones that parseBodyDigest does not read.
 func (d declaredInput) checkTrailers(request *http.Request, pattern string) error {
-	readsDigest := pattern != tus.BasePath && slices.Contains(d.headers, api.DigestHeader) && request.ContentLength < 0
+	// parseBodyDigest refuses a dropped one after the body, because a proxy answers an earlier refusal with 502.
+	readsDigest := pattern != tus.BasePath && slices.Contains(d.headers, api.DigestHeader) && (request.ContentLength < 0 || request.Trailer == nil)
 	for _, name := range listAnnouncedTrailers(request.Header, request.Trailer) {
 		isApplied := request.Header[name] != nil || readsDigest && slices.Contains(digestFields, name)
 		if isWriteMethod(request.Method) && isRestrictingField(name) && !isApplied {
-			return api.NewProblem(http.StatusBadRequest, "the trailer %.80s is not supported here, or a proxy has dropped it: only the digest of a PUT without Content-Length may be a trailer", name)
+			return api.NewProblem(http.StatusBadRequest, "the trailer %.80s is not supported here: only the digest of a PUT without Content-Length may be a trailer", name)
 		}
 	}
 	return nil
