@@ -151,3 +151,24 @@ The brief's servers have one hard disk and 32 GB of memory. That hardware [faile
 
 1. At an eighth of the size: does every window pass without a refusal, with disks that are about 80% busy instead of 60%? Do the changes since v0.8.0 (start-up, markers, revocation) slow the set-up or fail a fault?
 2. At full size: does every window pass, although the busiest of 1,800 disks is further from the mean? Are [the last 13 refusals](unequal-gateways.md#the-last-13-refusals-at-full-size) gone? Their fixes have only unit tests.
+
+## 225 servers without flash: passed
+
+62 VMs with 226 cores ran `library-peak-eighth-memory.yaml` once, with `54654a4a` and one added log line for each refusal. It has the windows and limits of the flash scenario, and default settings.
+All windows passed with a p99 start of 0.44 to 0.53 s, up to 43,969 viewers, or 195.4 for each disk. None of 79,942 starts was refused, nobody stalled, and all 4.76 million segments were correct.
+The disks were 80% busy with playback, and admission at most 89% used. The replicas took 48% of the library's stored bytes. [The table](where-the-time-goes.md#225-servers-without-flash-54654a4a) shows where the time went.
+
+- Gateways had 8 cores instead of the 5 of the run that failed, and the balancer preferred the less busy one. So this run does not separate the product's gain from those changes. Steal time averaged 6 to 12% for each role.
+- The gateway that had been killed declared itself unready for 3 s, when its traffic returned. No start was refused, and the cause was not traced.
+- `--extra-copy-fraction` 0.80, 0.76 and 0.705 gave 60.5, 57.5 and 50.2% of the library, where `bench check` estimates 0.865 for 55%. The set-up builds replicas without disk emulation, so the controller ranks them for the VM's disk.
+  Once the emulation had returned, 8,600 changes stayed queued through the trial. That can only lower the result.
+
+### A question before the full size
+
+The catalog's start-up, the storage nodes' reports of their last commits and the registration have changed since v0.8.0, and their cost grows with the number of nodes. One failed set-up at full size would use most of the machine time.
+Does a cluster of 1,800 storage nodes, 100 gateways and 16 shards form, and pass the faults under a light load? That needs a sixth of the cores.
+
+It does. 70 VMs with 268 cores ran `f539a618` once, with 7,200 videos and 15,000 viewers. The cluster formed in 30 s, and every window passed without a refusal or a stall.
+
+- A restarted zone took up to 25 s to return, because 45 nodes shared 3 cores for their handshakes with 100 gateways. After the power loss, that exceeded the repair delay and began 233 repairs. The full size gets 18 nodes on 6 cores.
+- A node that is not ready refuses the handshakes of readers, and logs that as a warning: 123,000 lines in this run.

@@ -96,3 +96,15 @@ What stands in the way:
 | Play the peak | 194.5 viewers for each disk, as offered | 590 by the bandwidth for played bytes that no cache held; admission was 62% used | Disks 60; 66; 98% busy. Start 0.28 s, slowest 1% 0.71 s. Segment 0.09 and 0.62 s. | Of 21.9 ms for a played segment: 6.8 played bytes, 1.7 discarded, 1.7 never requested, 2.1 positioning, 1.2 hiccups, 8.4 idle. Gateways: 22% computing, 23% sending, 52% idle. Storage: 21, 23 and 51%. | The busiest tenth of the disks read 31% more bytes than the mean. |
 
 A median segment took 88 ms, against 24 on 225 servers with equally busy disks. Storage machines had 22 servers instead of 6, and the cause was not traced.
+
+## 225 servers without flash, `54654a4a`
+
+[The run](peak-on-machines.md#225-servers-without-flash-passed) passed without a refusal. Its set-up had 4 of the 12 gateways.
+
+| Phase | Measured | Limit, counted as above | Half; 90%; last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Upload 9,001 videos | 43 s | 23 s, by the gateways | 41; 41; 43 s | Gateways: 43% computing, 11% sending, 9% steal, 37% idle. Storage: 35% computing, 16% sending, 6% on disk, 5% steal, 38% idle. | Slower machines: the last tenth had 17% steal time. |
+| Build 74,800 replicas | 101 s | 51 s, by the storage machines | 83; 86; 96 s | Storage: 33, 26, 3, 8 and 30%. Members: 28, 15, 6, 6 and 46%. | They had 5% more bytes. |
+| Play through the faults | 195.4 viewers for each disk, as offered | 425 by the bandwidth for played bytes that no cache held; admission was at most 89% used | Disks 80; 86; 91% busy. Start 0.09 s, slowest 1% 0.50 s. Segment 0.02 and 0.57 s. | Of 21.7 ms for a played segment: 9.4 played bytes, 2.3 discarded, 2.4 never requested, 2.0 positioning, 1.2 hiccups, 4.4 idle or background. Gateways: 16% computing, 16% sending, 12% steal, 56% idle. | More work: the busiest tenth of the disks read 8% more bytes than the mean. |
+
+The disks are the only resource near its limit. They were 91 to 95% busy for about 10 s after the power loss and after the zone's restart, when the viewers of the lost replicas read new windows from fragments.

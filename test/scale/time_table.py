@@ -84,7 +84,8 @@ def format_quantiles(values: list[float], number_format: str) -> str:
 def print_cpu_shares(machines: list[Machine], start: float, end: float) -> None:
     shares_by_role = collections.defaultdict(list)
     for machine in machines:
-        shares_by_role[machine.get_role()].append(machine.compute_shares(start, end))
+        if len(machine.usage.select(start, end).times) > 1:  # It may have joined after this phase.
+            shares_by_role[machine.get_role()].append(machine.compute_shares(start, end))
     names = list(machines[0].compute_shares(start, end))
     print(f"\n| Mean of the machines | {' | '.join(names)} | Least idle |\n|{' --- |' * (len(names) + 2)}")
     for role, shares in sorted(shares_by_role.items()):
