@@ -9,6 +9,10 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
+// MaxReplicaEdits bounds the concurrent transactions that add read replicas. A fill runs thousands of tasks, and with
+// small files all of them would wait in the catalog, ahead of takedowns and uploads.
+const MaxReplicaEdits = 64
+
 type pendingEdit struct {
 	catalog.Edit
 	done      chan struct{}
@@ -19,6 +23,12 @@ type pendingEdit struct {
 // applyEdit applies one edit and returns the resulting placement. Edits of a version that arrive during
 // a transaction share the next one, so hundreds of extra copies of one video do not conflict.
 func (m *Mover) applyEdit(ctx context.Context, reference video.Reference, edit catalog.Edit) (*video.Placement, error) {
+	if edit.Kind == catalog.SetRuns || edit.Copy.IsReplica() && (edit.Kind == catalog.BeginCopy || edit.Kind == catalog.CommitExtra) {
+		if err := m.replicaEdits.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer m.replicaEdits.Release(1)
+	}
 	pending := &pendingEdit{Edit: edit, done: make(chan struct{})}
 	m.mutex.Lock()
 	queued, isCommitting := m.waiting[reference.Version]

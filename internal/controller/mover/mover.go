@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sovira/vodstore/api"
@@ -91,6 +92,7 @@ type Mover struct {
 	config                                        Config
 	repairProgress, moveProgress, replicaProgress progressMeter
 	expansionCount                                atomic.Int32
+	replicaEdits                                  *semaphore.Weighted
 
 	mutex  sync.Mutex
 	active map[video.CopyKey]bool
@@ -102,7 +104,10 @@ type Mover struct {
 
 // New returns a Mover.
 func New(config Config) *Mover {
-	return &Mover{config: config, active: map[video.CopyKey]bool{}, waiting: map[video.Version][]*pendingEdit{}}
+	return &Mover{
+		config: config, replicaEdits: semaphore.NewWeighted(MaxReplicaEdits),
+		active: map[video.CopyKey]bool{}, waiting: map[video.Version][]*pendingEdit{},
+	}
 }
 
 // GetProgress describes the repairs and the other copies, given how many of each are waiting.

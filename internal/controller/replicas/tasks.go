@@ -157,12 +157,14 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 		}
 	}
 	ranked.sortAdditions(version, planned.additions)
-	for _, next := range planned.additions {
+	for index, next := range planned.additions {
 		if o.fleet.Load().obstacle != "" {
 			break
 		}
-		// After a removal, the additions may have to cover its ranges.
-		if !o.queue.startAddition(reference, next.priority) && o.isFilling() && len(planned.removals) == 0 {
+		// After a removal, the additions may have to cover its ranges. A new version gets its best file,
+		// or the disks would idle until the whole catalog has its runs.
+		mayYield := o.isFilling() && len(planned.removals) == 0 && (index > 0 || !isNew)
+		if !o.queue.startAddition(reference, next.priority) && mayYield {
 			return errYielded
 		}
 		if err := o.addReplica(ctx, ranked, &version, next, !isNew && o.isReplacing(), preemption); err != nil {
