@@ -38,6 +38,8 @@ type totals struct {
 	viewerCount                  float64
 	// offeredLoad is the steady-state load that the attempted starts of one second would add.
 	offeredLoad float64
+	// These are the attempted and the admitted starts per second.
+	attemptRate, startRate float64
 	// coldCost is the cost of a video without viewers.
 	coldCost float64
 	// windowSeconds is the mean duration of the media that one operation reads.
@@ -133,6 +135,8 @@ func (p *Planner) updateCommitments() {
 			part.presentLoad += weight * state.present.load
 			part.steadyStateLoad += weight * state.steadyState.load
 			part.offeredLoad += weight * state.getOfferedRate() * state.steadyState.cost
+			part.attemptRate += weight * state.offeredRate / state.estimateViewerRate()
+			part.startRate += weight * state.admittedRate / state.estimateViewerRate()
 		}
 		return part
 	})
@@ -142,6 +146,8 @@ func (p *Planner) updateCommitments() {
 		p.totals.presentLoad += part.presentLoad
 		p.totals.steadyStateLoad += part.steadyStateLoad
 		p.totals.offeredLoad += part.offeredLoad
+		p.totals.attemptRate += part.attemptRate
+		p.totals.startRate += part.startRate
 	}
 }
 

@@ -86,7 +86,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance, usefulCopyFraction, 
 		usefulCopyFraction = 0 // Its audience will not come back later.
 	}
 	unlentHeadroom := max(0, clusterHeadroom-reserve)
-	lastingHeadroom := p.lending.lendHeadroom(unlentHeadroom, presentLoad, p.totals.offeredLoad, usefulCopyFraction, elapsed)
+	lastingHeadroom := p.lending.lendHeadroom(unlentHeadroom, &p.totals, usefulCopyFraction, elapsed)
 	p.statistics.PaybackSeconds = p.lending.getPaybackSeconds()
 	// The averages of a new planner have few samples, and an admission on their error is irrevocable.
 	confidentHeadroom := lastingHeadroom * min(1, p.videos.age/rateTimeConstantSeconds)

@@ -4,7 +4,7 @@ import "github.com/sovira/vodstore/internal/model"
 
 // journal/replica-build-rate.md has the reasons for these values.
 const (
-	// A cluster is overloaded while it refuses over minRefusedShare of the offered load.
+	// A cluster is overloaded while it refuses over minRefusedShare of the starts.
 	minRefusedShare = 0.1
 	// Up to maxLentShare of the admission limit goes to the replicas that pay back within paybackFactor times the overload's age.
 	maxLentShare, paybackFactor = 0.5, 3
@@ -19,10 +19,12 @@ const (
 // An overload is expected to go on for a multiple of its age. A replica that takes longer to pay back waits for idle disks.
 // The copies get no priority: they use the time that admission leaves idle, and admitted viewers can take it back.
 type lending struct {
-	// offeredLoad and refusedLoad are moving averages.
-	offeredLoad, refusedLoad float64
-	// meanLoad and endedLoad, which ends in each second, are slower ones. Their ratio is the length of a viewing.
-	meanLoad, endedLoad, previousLoad float64
+	// These are moving averages of the attempted starts per second, and of those that exceed the headroom.
+	// They count viewers, because the unit of a load changes with the disks' operations.
+	attemptRate, refusalRate float64
+	// These are slower ones of the viewers and their departures per second. Their ratio is the length of a viewing.
+	meanViewerCount, departureRate float64
+	previousViewerCount            float64
 	// overloadSeconds grows during an overload, and falls by the unused fraction of the capacity otherwise.
 	overloadSeconds float64
 	// leaseSeconds remain until the overload must show itself without lending. Lending causes refusals, and those cause retries.
@@ -39,31 +41,32 @@ func (l *lending) getPaybackSeconds() float64 {
 	return paybackFactor * l.overloadSeconds
 }
 
-func (l *lending) addLoads(presentLoad, offeredLoad, admittedLoad, elapsed float64) {
+func (l *lending) addSample(present *totals, refusedShare, elapsed float64) {
 	gain, slowGain := computeGain(elapsed, lendingTimeConstantSeconds), computeGain(elapsed, turnoverTimeConstantSeconds)
-	l.offeredLoad += gain * (offeredLoad - l.offeredLoad)
-	l.refusedLoad += gain * (offeredLoad - admittedLoad - l.refusedLoad)
-	l.meanLoad += slowGain * (presentLoad - l.meanLoad)
-	l.endedLoad += slowGain * (admittedLoad - (presentLoad-l.previousLoad)/elapsed - l.endedLoad)
-	l.previousLoad = presentLoad
+	l.attemptRate += gain * (present.attemptRate - l.attemptRate)
+	l.refusalRate += gain * (refusedShare*present.attemptRate - l.refusalRate)
+	l.meanViewerCount += slowGain * (present.viewerCount - l.meanViewerCount)
+	l.departureRate += slowGain * (present.startRate - (present.viewerCount-l.previousViewerCount)/elapsed - l.departureRate)
+	l.previousViewerCount = present.viewerCount
 }
 
 // lendHeadroom advances by elapsed seconds, and returns the part of headroom that remains for starts.
-func (l *lending) lendHeadroom(headroom, presentLoad, offeredLoad, usefulFraction, elapsed float64) float64 {
-	limit := presentLoad + headroom
+func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction, elapsed float64) float64 {
+	limit, neededHeadroom := max(present.presentLoad+headroom, 1e-9), max(model.PlanSeconds*present.offeredLoad, 1e-9)
 	remaining := max(0, headroom-l.share*limit)
-	l.addLoads(presentLoad, offeredLoad, min(offeredLoad, remaining/model.PlanSeconds), elapsed)
+	l.addSample(present, max(0, 1-remaining/neededHeadroom), elapsed)
 	l.leaseSeconds -= elapsed
-	if l.refusedLoad <= minRefusedShare*l.offeredLoad {
+	if l.refusalRate <= minRefusedShare*l.attemptRate {
 		l.overloadSeconds = max(0, l.overloadSeconds-elapsed*headroom/limit)
-	} else if l.overloadSeconds += elapsed; headroom < model.PlanSeconds*offeredLoad {
+	} else if l.overloadSeconds += elapsed; headroom < neededHeadroom {
 		l.leaseSeconds = min(max(l.overloadSeconds, minLeaseSeconds), maxLeaseSeconds)
 	}
 	var target float64
 	if l.getPaybackSeconds() > 0 {
 		// At most the excess is lent, so lending ends as the capacity reaches the demand.
-		demand := l.offeredLoad * l.meanLoad / max(l.endedLoad, 1e-9)
-		target = max(0, min(usefulFraction*maxLentShare, demand/limit-1))
+		demandedViewerCount := l.attemptRate * l.meanViewerCount / max(l.departureRate, 1e-9)
+		demandedLoad := demandedViewerCount * present.presentLoad / max(present.viewerCount, 1)
+		target = max(0, min(usefulFraction*maxLentShare, demandedLoad/limit-1))
 	}
 	l.share += computeGain(elapsed, lendingTimeConstantSeconds) * (target - l.share)
 	return remaining

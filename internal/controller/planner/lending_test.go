@@ -11,21 +11,23 @@ import (
 // lendingAudience is a fluid audience on a cluster whose admission limit is a load of 1.
 type lendingAudience struct {
 	lending
-	load float64
+	load, admittedLoad float64
 	// retryFraction of the refused starts is offered again.
 	retryFraction, retriedLoad float64
 }
 
 // run returns the fraction of the demand that was not admitted.
 func (a *lendingAudience) run(seconds int, demand, usefulFraction float64) float64 {
-	const sessionSeconds = 200
-	var admittedLoad float64
+	const sessionSeconds, maxViewerCount = 200, 2000
+	var totalLoad float64
 	for range seconds {
 		offered := demand/sessionSeconds + a.retriedLoad
-		admitted := min(offered, a.lendHeadroom(max(0, 1-a.load), max(a.load, 1e-9), offered, usefulFraction, 1)/model.PlanSeconds)
-		a.load, a.retriedLoad, admittedLoad = a.load*(1-1.0/sessionSeconds)+admitted, a.retryFraction*(offered-admitted), admittedLoad+admitted
+		present := totals{presentLoad: a.load, viewerCount: maxViewerCount * a.load, offeredLoad: offered, attemptRate: maxViewerCount * offered, startRate: maxViewerCount * a.admittedLoad}
+		a.admittedLoad = min(offered, a.lendHeadroom(max(0, 1-a.load), &present, usefulFraction, 1)/model.PlanSeconds)
+		a.load, a.retriedLoad = a.load*(1-1.0/sessionSeconds)+a.admittedLoad, a.retryFraction*(offered-a.admittedLoad)
+		totalLoad += a.admittedLoad
 	}
-	return 1 - admittedLoad*sessionSeconds/demand/float64(seconds)
+	return 1 - totalLoad*sessionSeconds/demand/float64(seconds)
 }
 
 func TestNothingIsLentWithoutAnOverload(t *testing.T) {
