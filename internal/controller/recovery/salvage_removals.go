@@ -18,7 +18,8 @@ import (
 // planRemoval completes the purge of removed, or turns that of the current version into a delete.
 func (h *lostHistory) planRemoval(write *LostWrite, removed *mergedVersion, versions []*mergedVersion, newest *mergedVersion) {
 	if !write.IsCurrent {
-		if !removed.stored.Deletion.IsZero() {
+		// A failback may move single versions of the current video to the trash. The others do not depend on those.
+		if current := h.state.GetCurrent(); !removed.stored.Deletion.IsZero() && (current == nil || !current.FirstCreatedAt.Equal(removed.stored.FirstCreatedAt)) {
 			write.successor = h.findSuccessor(removed, versions)
 		}
 		return
