@@ -8,6 +8,8 @@ const (
 	minRefusedShare = 0.1
 	// Up to maxLentShare of the admission limit goes to the replicas that pay back within paybackFactor times the overload's age.
 	maxLentShare, paybackFactor = 0.5, 3
+	// Until the load has fallen that far, which takes an hour with films, starts replace minReplacedShare of the departures.
+	minReplacedShare = 0.33
 	// Lending begins after minOverloadSeconds.
 	minOverloadSeconds = 30
 	// It pauses after as long as the overload had lasted, within these bounds, until the cluster is full again.
@@ -53,7 +55,8 @@ func (l *lending) addSample(present *totals, refusedShare, elapsed float64) {
 // lendHeadroom advances by elapsed seconds, and returns the part of headroom that remains for starts.
 func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction, elapsed float64) float64 {
 	limit, neededHeadroom := max(present.presentLoad+headroom, 1e-9), max(model.PlanSeconds*present.offeredLoad, 1e-9)
-	remaining := max(0, headroom-l.share*limit)
+	replacedLoad := minReplacedShare * neededHeadroom * max(0, l.departureRate) / max(l.attemptRate, 1e-9)
+	remaining := max(headroom-l.share*limit, min(headroom, replacedLoad))
 	l.addSample(present, max(0, 1-remaining/neededHeadroom), elapsed)
 	l.leaseSeconds -= elapsed
 	if l.refusalRate <= minRefusedShare*l.attemptRate {

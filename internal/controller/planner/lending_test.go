@@ -45,6 +45,13 @@ func TestLentShareFollowsTheUsefulCopiesAndTheExcessDemand(t *testing.T) {
 	}
 }
 
+func TestSomeStartsAreAdmittedWhileTheLoadFalls(t *testing.T) {
+	var audience lendingAudience
+	audience.run(1000, 2, 0)
+	audience.run(30, 2, 1)
+	require.InDelta(t, 0.85, audience.run(60, 2, 1), 0.05)
+}
+
 func TestLendingEndsWithTheOverloadDespiteRetries(t *testing.T) {
 	for retryFraction, recoverySeconds := range map[float64]int{0: 300, 0.9: 1200} {
 		audience := lendingAudience{retryFraction: retryFraction}
