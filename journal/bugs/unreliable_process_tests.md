@@ -78,3 +78,13 @@ A shortage of CPU or disk time is the likely cause, but is not proved. The tests
 
 A concurrent 15-minute run of `TestAllFeatures` (seed 9302, 9 other cores, the same disk) failed too, with four 503s among 280,803 requests.
 Three of them fell within the same 18 s as all seven above, which suggests a stall of the shared disk. The fourth was a minute earlier. The run was not repeated.
+
+## `TestSlowGatewayPassesStartsToAPeer` sent too few requests
+
+**Symptom.** With the race detector and three such clusters on 3 cores, the throttled gateway passed no start within 90 s.
+
+**Cause.** A gateway passes starts only behind a balancer without affinity, which it recognizes from 100 forwarded requests a second.
+The test's clients opened a connection for each request, and reached about 90 a second. Wrong guess: that the peer was as slow; its delay was a tenth.
+
+**Fix.** The clients reuse their connections, and send 2,000 forwarded requests before the throttling. The assertions and the throttling are unchanged.
+Under the same load it passed 12 of 12 runs in at most 36 s. It fails if `RelayStart` never passes a start.

@@ -10,7 +10,7 @@ The last two failures are of a separate run of later packages, two at a time, wh
 
 | Test | Symptom | Likely cause |
 | --- | --- | --- |
-| `TestSlowGatewayPassesStartsToAPeer` | The peer never took both starts of an attempt. | It waits as long for a processor as the throttled gateway. |
+| `TestSlowGatewayPassesStartsToAPeer` | The peer never took both starts of an attempt. | Fixed: [too few requests](unreliable_process_tests.md). |
 | `TestProxyRepeatsAStartThatAFullGatewayCannotTake` | One request was forwarded, where none is expected. | nginx took a gateway for paused, and used another. |
 | `TestFaultsLoseNoMirroredWriteAndNoTakedown` | No upload was confirmed as mirrored during the faults, which the test needs for its checks. | The faults interrupted the slow copies. |
 | `TestReplicasFillTheDisksAndYieldToUploadsWithoutAController` | The replicas did not converge in time. | Unknown; 10 of their copies had failed. |

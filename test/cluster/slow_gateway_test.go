@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"path"
@@ -31,17 +32,23 @@ func TestSlowGatewayPassesStartsToAPeer(t *testing.T) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	for range 32 { // A balancer without affinity.
+	// A gateway recognizes a balancer without affinity from 100 forwarded requests a second, on average over 10 s.
+	// A throttled one may not reach that rate, so the balancer reuses its connections and begins before the throttling.
+	const clientCount, warmUpRequestCount = 32, 2000
+	balancer := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clientCount}}
+	for range clientCount {
 		playlistPath := fast.listURIs(t, record.PlaybackPath)[0]
 		background.Go(func() {
 			for index := 0; wait.Sleep(ctx, 20*time.Millisecond); index++ {
-				if received, err := http.Get(h.Gateways[index%2] + playlistPath); err == nil {
+				if received, err := balancer.Get(h.Gateways[index%2] + playlistPath); err == nil {
 					assert.Equal(t, http.StatusOK, received.StatusCode)
+					_, _ = io.Copy(io.Discard, received.Body) // A starved gateway closes its connections.
 					assert.NoError(t, received.Body.Close())
 				}
 			}
 		})
 	}
+	require.Eventually(t, func() bool { return h.sumCounter(t, "forwarded_requests_total") >= warmUpRequestCount }, waitTimeout, pollInterval)
 	background.Go(func() {
 		// A gateway that stays overloaded may refuse starts, so the throttling lasts 3 s at a time.
 		for index := 1; wait.Sleep(ctx, 30*time.Millisecond) && (index%30 > 0 || wait.Sleep(ctx, 2*time.Second)); index++ {
