@@ -52,12 +52,20 @@ func (o *operation) findReplica(ctx context.Context) (replica *selection.Candida
 		}
 	}
 	o.collectReports(candidates, len(candidates))
-	selected, found := selection.SelectReplica(candidates[:replicaCount], o.getObjectBytes(), o.readPriority)
+	selected, found := selection.SelectReplica(candidates[:replicaCount], o.planLongestWindow(candidates[:replicaCount]), o.getObjectBytes(), o.readPriority)
 	if !found {
 		return nil, false
 	}
 	areFragmentsCached := len(candidates) > replicaCount && candidates[replicaCount].Report.IsResident()
 	return &selected, selected.Report.IsResident() || !areFragmentsCached && selected.Report.BeatsIdleDisks(o.getObjectBytes(), o.readPriority)
+}
+
+// planLongestWindow returns the window of the replica whose range ends last.
+func (o *operation) planLongestWindow(replicas []selection.Candidate) video.ObjectRange {
+	longest := slices.MaxFunc(replicas, func(a, b selection.Candidate) int {
+		return a.Copy.GetRangeEnd(o.objectIndex) - b.Copy.GetRangeEnd(o.objectIndex)
+	})
+	return video.ObjectRange{First: uint32(o.objectIndex), Count: uint32(o.planWindow([]selection.Candidate{longest}))}
 }
 
 // selectSecondReplica returns another replica for a read that has requested only one, or nothing.

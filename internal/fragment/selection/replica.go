@@ -16,6 +16,8 @@ const (
 	idleDiskWeight = 2.0
 	// Among replicas an idle disk weighs less, because the choice of another costs little more time.
 	idleReplicaWeight = 0.25
+	// minSpareUtilization is added to a server's idle fraction, so that its price is finite.
+	minSpareUtilization = 0.05
 	// An urgent read avoids a replica whose operation would not start within maxUrgentReplicaWait.
 	maxUrgentReplicaWait = 500 * time.Millisecond
 )
@@ -34,6 +36,12 @@ func EstimateObjectTime(disk BlockReport, objectBytes float64, diskCount int) fl
 	return float64(diskCount) * (disk.Positioning.Seconds() + length*blockBytes*disk.SecondsPerByte) / requestedCount
 }
 
+// EstimateTransferFraction returns the part of a replica's EstimateObjectTime that is not positioning.
+func EstimateTransferFraction(disk BlockReport, objectBytes float64) float64 {
+	transferSeconds := float64(findCheapestLength(disk, objectBytes, 1)) * objectBytes * disk.SecondsPerByte
+	return transferSeconds / max(disk.Positioning.Seconds()+transferSeconds, math.SmallestNonzeroFloat64)
+}
+
 // getWeight returns the price of the disk time that a read of the block causes.
 func (r *BlockReport) getWeight() float64 {
 	switch {
@@ -50,23 +58,35 @@ func (r *BlockReport) isTooLate(priority ReadPriority) bool {
 	return !r.IsResident() && priority.HasDeadline && !priority.IsBackground && r.Wait > max(maxUrgentReplicaWait, (priority.Slack-UrgentSlack)/2)
 }
 
+// computeUtilizationPrice returns the marginal delay of a queue, 1/(1-utilization)², scaled to at most 1.
+func computeUtilizationPrice(utilization float64) float64 {
+	ratio := minSpareUtilization / (minSpareUtilization + max(0, 1-utilization))
+	return ratio * ratio
+}
+
 // SelectReplica returns the best of the replicas that have reported: a cached one, or else that with the least
 // weighted disk time. Under load, slow disks therefore get the small objects, on which they lose least.
-func SelectReplica(replicas []Candidate, objectBytes float64, priority ReadPriority) (selected Candidate, found bool) {
-	rank := func(report *BlockReport) float64 {
+// A replica that ends within window divides its positioning among fewer objects.
+func SelectReplica(replicas []Candidate, window video.ObjectRange, objectBytes float64, priority ReadPriority) (selected Candidate, found bool) {
+	rank := func(replica *Candidate) float64 {
+		report := &replica.Report
 		switch {
 		case report.IsResident():
 			return -float64(report.Location)
 		case report.Location == Unreported:
 			return math.Inf(1)
 		}
-		weight := idleReplicaWeight + report.Backlog.Seconds()
+		weight := (idleReplicaWeight + report.Backlog.Seconds()) * computeUtilizationPrice(replica.LastingUtilization)
 		if report.isTooLate(priority) {
 			weight += unansweredBacklog
 		}
-		return weight * EstimateObjectTime(*report, objectBytes, 1)
+		seconds := EstimateObjectTime(*report, objectBytes, 1)
+		if length := replica.Copy.GetRangeEnd(int(window.First)) - int(window.First); length < int(window.Count) {
+			seconds += report.Positioning.Seconds() * (1/float64(length) - 1/float64(window.Count))
+		}
+		return weight * seconds
 	}
-	selected = slices.MinFunc(replicas, func(a, b Candidate) int { return cmp.Compare(rank(&a.Report), rank(&b.Report)) })
+	selected = slices.MinFunc(replicas, func(a, b Candidate) int { return cmp.Compare(rank(&a), rank(&b)) })
 	return selected, selected.Report.Location != Unreported
 }
 

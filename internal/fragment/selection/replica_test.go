@@ -48,7 +48,7 @@ func TestChoiceBetweenReplicaAndFragments(t *testing.T) {
 func TestSelectReplicaPrefersCachesThenShortQueues(t *testing.T) {
 	replicas := []Candidate{{}, {Report: newDiskReport(OnDisk, time.Second)}, {Report: newDiskReport(OnDisk, 0)}, {Report: newDiskReport(OnFlash, time.Minute)}}
 	for count := 1; count <= len(replicas); count++ {
-		selected, found := SelectReplica(replicas[:count], 1e6, ReadPriority{})
+		selected, found := SelectReplica(replicas[:count], video.ObjectRange{}, 1e6, ReadPriority{})
 		require.Equal(t, replicas[count-1], selected)
 		require.Equal(t, count > 1, found)
 	}
@@ -58,9 +58,45 @@ func TestSlowerReplicaGetsTheSmallObjects(t *testing.T) {
 	replicas := []Candidate{{Report: newDiskReport(OnDisk, time.Second)}, {Report: newDiskReport(OnDisk, 500*time.Millisecond)}}
 	replicas[1].Report.SecondsPerByte *= 2.2
 	for expectedIndex, objectBytes := range []float64{5e6, 64e3} {
-		selected, _ := SelectReplica(replicas, objectBytes, ReadPriority{})
+		selected, _ := SelectReplica(replicas, video.ObjectRange{}, objectBytes, ReadPriority{})
 		require.Equal(t, replicas[expectedIndex], selected)
 	}
+}
+
+func TestSlowerReplicaGetsReadsWhileItsServerIsLessUtilized(t *testing.T) {
+	for slowUtilization, expectedIndex := range map[float64]int{0.96: 0, 0.91: 1} {
+		replicas := slices.Repeat([]Candidate{{Report: newDiskReport(OnDisk, 300*time.Millisecond)}}, 2)
+		replicas[1].Report.SecondsPerByte *= 2.2
+		replicas[0].LastingUtilization, replicas[1].LastingUtilization = 0.96, slowUtilization
+		selected, _ := SelectReplica(replicas, video.ObjectRange{}, 2.5e6, ReadPriority{})
+		require.Equal(t, replicas[expectedIndex], selected)
+	}
+}
+
+func TestReplicaThatEndsWithinTheWindowIsAvoided(t *testing.T) {
+	replicas := []Candidate{
+		{Copy: video.NewReplica(1, 0, video.ObjectRange{First: 10, Count: 4}), Report: newDiskReport(OnDisk, 0)},
+		{Copy: video.NewReplica(2, 0, video.ObjectRange{First: 10, Count: 15}), Report: newDiskReport(OnDisk, 200*time.Millisecond)},
+	}
+	for expectedIndex, windowLength := range []uint32{4, 15} {
+		selected, _ := SelectReplica(replicas, video.ObjectRange{First: 10, Count: windowLength}, 64e3, ReadPriority{})
+		require.Equal(t, replicas[expectedIndex], selected)
+	}
+}
+
+func TestLastingUtilizationIgnoresABurst(t *testing.T) {
+	var server Server
+	now := time.Unix(1e9, 0)
+	recordFrames := func(utilization float64, duration time.Duration) float64 {
+		for range duration / (100 * time.Millisecond) {
+			now = now.Add(100 * time.Millisecond)
+			server.RecordFrame(Feedback{Utilization: utilization}, now)
+		}
+		return server.Estimate(now).LastingUtilization
+	}
+	require.InDelta(t, 0.7, recordFrames(0.7, time.Second), 1e-9)
+	require.Less(t, recordFrames(1, time.Second), 0.75)
+	require.Greater(t, recordFrames(1, time.Minute), 0.99)
 }
 
 func TestSaturatedDisksDelayUrgentHedges(t *testing.T) {

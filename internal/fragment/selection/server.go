@@ -9,8 +9,10 @@ const (
 	defaultServiceTime = time.Millisecond
 	// feedbackHalfLife is the age at which a reported queue length counts half.
 	feedbackHalfLife = 2 * time.Second
-	minPauseTimeout  = 100 * time.Millisecond
-	maxRoundTripTime = 500 * time.Millisecond
+	// utilizationTimeConstant is that of Server.LastingUtilization. Viewers stay for longer, and their bursts are shorter.
+	utilizationTimeConstant = 10 * time.Second
+	minPauseTimeout         = 100 * time.Millisecond
+	maxRoundTripTime        = 500 * time.Millisecond
 	// minSpareFraction is the share of a saturated server that background reads still get.
 	minSpareFraction    = 0.03
 	minProbeDelay       = 20 * time.Millisecond
@@ -53,6 +55,8 @@ const (
 type Server struct {
 	Feedback
 	ReceivedAt time.Time // arrival of the last frame, and so of Feedback
+	// LastingUtilization is a moving average of Utilization.
+	LastingUtilization float64
 	// Outstanding counts this reader's unanswered foreground reads, and OutstandingBackground the others.
 	Outstanding, OutstandingBackground int
 	// WaitingSince is the time of the last frame or, if that left no read unanswered, of the first
@@ -159,6 +163,7 @@ func (s *Server) RecordFrame(feedback Feedback, now time.Time) {
 	if s.Outstanding+s.OutstandingBackground > 0 {
 		s.UsualSilence += (min(now.Sub(s.WaitingSince), maxProbeDelay) - s.UsualSilence) / 16
 	}
+	s.LastingUtilization += min(1, max(0, now.Sub(s.ReceivedAt).Seconds())/utilizationTimeConstant.Seconds()) * (feedback.Utilization - s.LastingUtilization)
 	s.Feedback, s.ReceivedAt, s.ProbedAt = feedback, now, time.Time{}
 	s.WaitingSince = now
 }
@@ -180,7 +185,8 @@ type Estimate struct {
 	Health      Health
 	Rate        float64 // operations per second
 	ServiceTime float64
-	Utilization float64
+	// These are the Server's.
+	Utilization, LastingUtilization float64
 	// Backlog is the time that the server needs for the reads it already has.
 	Backlog float64
 	// BackgroundDelay is the time that the spare capacity needs for this reader's background reads.
@@ -199,7 +205,7 @@ func (s *Server) Estimate(now time.Time) Estimate {
 		backlog = max(backlog, s.discountByAge(s.ResponseTime.Seconds(), now)-minHedgeDelay.Seconds())
 	}
 	return Estimate{
-		Health: s.GetHealth(now), Rate: rate, ServiceTime: serviceTime, Utilization: s.Utilization,
+		Health: s.GetHealth(now), Rate: rate, ServiceTime: serviceTime, Utilization: s.Utilization, LastingUtilization: s.LastingUtilization,
 		Backlog:         backlog,
 		BackgroundDelay: float64(s.OutstandingBackground+1) / (rate * max(1-s.Utilization, minSpareFraction)),
 		Score:           s.discountByAge(s.ResponseTime.Seconds(), now) + ((1+queueLength)*(1+queueLength)*(1+queueLength)-1)/rate,

@@ -25,6 +25,8 @@ const (
 	maxJitter = 0.2
 	// urgentBacklogWeight is how much an urgent read counts the work that it would overtake.
 	urgentBacklogWeight = 0.02
+	// A read that can wait counts utilizationBacklog seconds for a server's whole lasting utilization.
+	utilizationBacklog = 3.0
 	// unansweredBacklog, in seconds, ranks a server that has not reported behind those that have.
 	unansweredBacklog = 60.0
 	// The earliest hedge of an urgent window rises to saturatedHedgeDelay between busyUtilization and
@@ -122,7 +124,7 @@ func (c *Candidate) applyReport(priority ReadPriority) {
 	case priority.IsUrgent():
 		c.Backlog = (report.Wait + report.Positioning).Seconds() + urgentBacklogWeight*report.Backlog.Seconds()
 	default:
-		c.Backlog = (report.Backlog + report.Positioning).Seconds()
+		c.Backlog = (report.Backlog + report.Positioning).Seconds() + utilizationBacklog*c.LastingUtilization
 	}
 }
 

@@ -114,3 +114,17 @@ func TestWindowsYieldMemoryOnlyToACacheWithHits(t *testing.T) {
 	require.IsDecreasing(t, []int{computeLength(0), computeLength(0.003), computeLength(0.01)})
 	require.Equal(t, computeLength(0.01), computeLength(100), "a crowd must not displace the windows")
 }
+
+func TestReadsThatCanWaitAvoidTheMostUtilizedServers(t *testing.T) {
+	selector := Selector{Policy: policy.Policy{Selection: policy.SelectWeighted, Feedback: true}, Random: rand.New(rand.NewPCG(1, 1))}
+	candidates := make([]Candidate, video.TotalFragments)
+	for index := range candidates {
+		candidates[index] = Candidate{Copy: video.Copy{Fragment: uint8(index)}, Estimate: Estimate{Rate: 50, LastingUtilization: 0.8}, Report: newDiskReport(OnDisk, 100*time.Millisecond)}
+		if index < video.ParityFragments {
+			candidates[index].LastingUtilization, candidates[index].Report = 0.95, newDiskReport(OnDisk, 0)
+		}
+	}
+	for _, selected := range selector.SelectReported(candidates, video.DataFragments, ReadPriority{HasDeadline: true, Slack: 20 * time.Second}) {
+		require.Equal(t, 0.8, selected.LastingUtilization)
+	}
+}
