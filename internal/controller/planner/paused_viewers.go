@@ -17,7 +17,9 @@ const (
 	departureLag = 20 * time.Second
 	// Departures are a burst above burstFactor times the usual rate, which is at least minDepartureRate for each stream.
 	burstFactor, minDepartureRate = 2, 1.0 / 300
-	departureTimeConstantSeconds  = 60
+	// The usual rate says nothing about the early exits of a new audience, so it is at least newDepartureRate for each of its streams.
+	newDepartureRate             = 1.0 / 75
+	departureTimeConstantSeconds = 60
 	// duplicateTimeConstantSeconds is that with which duplicates are taken to end like other streams.
 	duplicateTimeConstantSeconds = 600
 )
@@ -80,8 +82,9 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	}
 	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
 	expectedRate := max(0, v.usualRate) / max(v.usualCount, 1) * activeCount
+	newCount := activeCount - max(v.usualCount, settledCount)
+	baseRate := max(expectedRate, minDepartureRate*activeCount, newDepartureRate*newCount)
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
-	baseRate := max(expectedRate, minDepartureRate*activeCount)
 	burstRate := burstFactor*baseRate + 4*math.Sqrt((baseRate+0.1)/(2*rateTimeConstantSeconds))
 	wasInBurst := v.isInBurst
 	if v.isInBurst = v.recentRate > burstRate; v.isInBurst {

@@ -142,3 +142,19 @@ func TestGradualRiseOfDeparturesKeepsItsCapacity(t *testing.T) {
 	assert.Zero(t, runDepartures(10, 0, maxViewerPause))
 	assert.Zero(t, runDepartures(60, 0, 2*maxViewerPause), "a lasting rate becomes the baseline")
 }
+
+func TestEarlyExitsOfANewAudienceKeepNoCapacity(t *testing.T) {
+	var viewers pausedViewers
+	now := time.Unix(1e9, 0)
+	runSteps := func(stepCount int, streams model.StreamCounts) (pausedCount float64) {
+		report := model.Demand{Interval: time.Second, Streams: streams}
+		for range stepCount {
+			now = now.Add(time.Second)
+			viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, 1)
+		}
+		return viewers.sumLoad()
+	}
+	runSteps(16, model.StreamCounts{Active: 2000})
+	assert.Zero(t, runSteps(45, model.StreamCounts{Active: 2000, NetDepartures: 35}))
+	assert.Greater(t, runSteps(10, model.StreamCounts{Active: 1500, NetDepartures: 35 + 100}), 600.0, "half of the audience has paused")
+}
