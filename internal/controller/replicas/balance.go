@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
@@ -37,30 +38,54 @@ type capacity struct{ current, smoothed float64 }
 func (c capacity) getLowerBound() float64 { return min(c.current, c.smoothed) }
 func (c capacity) getUpperBound() float64 { return max(c.current, c.smoothed) }
 
+// nodeCapacity is what one node offers to replicas.
+type nodeCapacity struct {
+	resources [resourceCount]capacity
+	// disk is its last credible model, or the zero value.
+	disk model.Disk
+	// classWeights are the factors of its speed for new replicas.
+	classWeights [densityClassCount]float64
+}
+
+func (n nodeCapacity) getSpeed() float64 { return n.resources[diskTime].current }
+
 // capacityTable is immutable. A node that is down or leaving has a current capacity of 0.
-type capacityTable map[video.NodeID][resourceCount]capacity
+type capacityTable map[video.NodeID]nodeCapacity
 
 // addSample returns a new table, in which the smoothed values have moved towards the view's by weight.
 func (t capacityTable) addSample(view *health.View, fleet *fleetSummary, weight float64) capacityTable {
 	next := make(capacityTable, len(view.Registered))
+	var disks []model.Disk
 	for _, server := range view.Registered {
-		capacities, isKnown := t[server.ID]
-		var current [resourceCount]float64
+		entry, isKnown := t[server.ID]
 		if server.IsUp() && !server.IsLeaving() {
-			current = [resourceCount]float64{cmp.Or(capacities[diskTime].current, float64(countDisks(server))), float64(fleet.getCacheBytes(server))}
-			if fleet.hasCredibleModel(server) {
-				current[diskTime] = fleet.estimateSpeed(server)
-			}
+			entry.disk = fleet.selectCredibleModel(server, entry.disk)
 		} else if !isKnown {
 			continue
 		}
 		if !isKnown {
-			capacities[diskTime].smoothed, capacities[cacheSpace].smoothed = float64(countDisks(server)), current[cacheSpace]
+			entry.resources[diskTime].smoothed, entry.resources[cacheSpace].smoothed = float64(countDisks(server)), float64(fleet.getCacheBytes(server))
 		}
-		for kind, previous := range capacities {
-			capacities[kind] = capacity{current[kind], previous.smoothed + weight*(current[kind]-previous.smoothed)}
+		if next[server.ID] = entry; entry.disk.Positioning.IsMeasured() {
+			disks = append(disks, entry.disk)
 		}
-		next[server.ID] = capacities
+	}
+	typical := model.AverageDisks(disks)
+	for _, server := range view.Registered {
+		entry, isKnown := next[server.ID]
+		if !isKnown {
+			continue
+		}
+		var current [resourceCount]float64
+		if server.IsUp() && !server.IsLeaving() {
+			speed := estimateSpeed(entry.disk, typical, cmp.Or(fleet.transferFraction, defaultTransferFraction))
+			current = [resourceCount]float64{float64(countDisks(server)) * speed, float64(fleet.getCacheBytes(server))}
+		}
+		for kind, previous := range entry.resources {
+			entry.resources[kind] = capacity{current[kind], previous.smoothed + weight*(current[kind]-previous.smoothed)}
+		}
+		entry.classWeights = [densityClassCount]float64{1, 1}
+		next[server.ID] = entry
 	}
 	return next
 }
@@ -70,7 +95,7 @@ func (t capacityTable) addSample(view *health.View, fleet *fleetSummary, weight 
 func (t capacityTable) improvesBalance(used *usageTable, source, target video.NodeID, moved replicaUsage) bool {
 	kind := moved.resource
 	half := moved.getAmount(kind) / 2
-	return (used.nodes[source].getAmount(kind)-half)*t[target][kind].getLowerBound() > (used.nodes[target].getAmount(kind)+half)*t[source][kind].getUpperBound()
+	return (used.nodes[source].getAmount(kind)-half)*t[target].resources[kind].getLowerBound() > (used.nodes[target].getAmount(kind)+half)*t[source].resources[kind].getUpperBound()
 }
 
 // imbalance compares each node's use of one resource with its share, which is meanLevel times its capacity.
@@ -84,8 +109,8 @@ type imbalance struct {
 func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind resource, isFilling map[video.NodeID]bool) imbalance {
 	var totalAmount, totalCapacity float64
 	for _, server := range view.Registered {
-		if t[server.ID][diskTime].current > 0 {
-			totalAmount, totalCapacity = totalAmount+used.nodes[server.ID].getAmount(kind), totalCapacity+t[server.ID][kind].current
+		if t[server.ID].getSpeed() > 0 {
+			totalAmount, totalCapacity = totalAmount+used.nodes[server.ID].getAmount(kind), totalCapacity+t[server.ID].resources[kind].current
 		}
 	}
 	if totalCapacity == 0 {
@@ -93,8 +118,8 @@ func (t capacityTable) findImbalance(view *health.View, used *usageTable, kind r
 	}
 	found := imbalance{meanLevel: totalAmount / totalCapacity, isOverloaded: map[video.NodeID]bool{}}
 	for _, server := range view.Registered {
-		amount, bounds := used.nodes[server.ID].getAmount(kind), t[server.ID][kind]
-		if t[server.ID][diskTime].current > 0 && amount > imbalanceFactor*found.meanLevel*bounds.getUpperBound() {
+		amount, bounds := used.nodes[server.ID].getAmount(kind), t[server.ID].resources[kind]
+		if t[server.ID].getSpeed() > 0 && amount > imbalanceFactor*found.meanLevel*bounds.getUpperBound() {
 			found.isOverloaded[server.ID] = true
 		}
 		if share := found.meanLevel * bounds.getLowerBound(); amount < share && acceptsReplica(server, 0) {

@@ -48,6 +48,8 @@ type fleetSummary struct {
 	// disk averages the credible models of the nodes that ask for windows, and prefersWindows means that most nodes do.
 	disk           model.Disk
 	prefersWindows bool
+	// transferFraction is that of the last ranking's mix, or 0.
+	transferFraction float64
 }
 
 func countDisks(server *health.Server) int { return max(len(server.Status.Queues), 1) }
@@ -70,18 +72,6 @@ func getUsualPositioning(disk model.Disk) float64 {
 
 func (f *fleetSummary) hasCredibleModel(server *health.Server) bool {
 	return !isIdle(server) || maxIdleSpeedup*getUsualPositioning(server.Status.Model) >= getUsualPositioning(f.savedDisk)
-}
-
-// estimateSpeed returns the node's rate of typical windows, which transfer for three positioning times.
-func (f *fleetSummary) estimateSpeed(server *health.Server) float64 {
-	const transferFraction = 0.75
-	getRatio := func(own, typical float64) float64 { return cmp.Or(own, typical, 1) / cmp.Or(typical, own, 1) }
-	own := server.Status.Model
-	positioningRatio := getRatio(own.Positioning.Mean(), f.disk.Positioning.Mean())
-	if isIdle(server) { // It has too few operations to count hiccups.
-		positioningRatio = getRatio(getUsualPositioning(own), getUsualPositioning(f.disk))
-	}
-	return float64(countDisks(server)) / ((1-transferFraction)*positioningRatio + transferFraction*getRatio(own.SecondsPerByte, f.disk.SecondsPerByte))
 }
 
 func summarizeFleet(view *health.View, savedDisk model.Disk) (fleet fleetSummary) {

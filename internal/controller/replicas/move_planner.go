@@ -89,7 +89,7 @@ func (p *movePlanner) countUnbalancedNodes() (count int) {
 // listTargets returns the nodes that may relieve source. One of the two must have been out of balance.
 func (p *movePlanner) listTargets(source video.NodeID, kind resource) []video.NodeID {
 	switch found := &p.imbalances[kind]; {
-	case p.used.nodes[source].getAmount(kind) <= roundingMargin*found.meanLevel*p.capacities[source][kind].getUpperBound() || !p.view.Get(source).IsUp():
+	case p.used.nodes[source].getAmount(kind) <= roundingMargin*found.meanLevel*p.capacities[source].resources[kind].getUpperBound() || !p.view.Get(source).IsUp():
 		return nil
 	case found.isOverloaded[source]:
 		return found.belowShare
@@ -173,8 +173,8 @@ func (p *movePlanner) chooseTarget(next moveCandidate) (best video.NodeID) {
 	for range min(len(targets), choiceCount) {
 		target := targets[p.attemptCount%len(targets)]
 		p.attemptCount++
-		level := (p.used.nodes[target].getAmount(kind) + next.moved.getAmount(kind)) / p.capacities[target][kind].getLowerBound()
-		losesCache := next.moved.cacheBytes > 0 && p.capacities[target][cacheSpace].current == 0 && p.capacities[source][cacheSpace].current > 0
+		level := (p.used.nodes[target].getAmount(kind) + next.moved.getAmount(kind)) / p.capacities[target].resources[kind].getLowerBound()
+		losesCache := next.moved.cacheBytes > 0 && p.capacities[target].resources[cacheSpace].current == 0 && p.capacities[source].resources[cacheSpace].current > 0
 		if level <= bestLevel && !losesCache && p.capacities.improvesBalance(&p.used, source, target, next.moved) &&
 			!slices.Contains(next.excluded, target) && acceptsReplica(p.view.Get(target), p.receivedBytes[target]+next.moved.bytes) {
 			best, bestLevel = target, level

@@ -125,7 +125,10 @@ func (o *Optimizer) Run(ctx context.Context) {
 func (o *Optimizer) updateFleet() {
 	view := o.getView()
 	next := &fleetState{fleetSummary: summarizeFleet(view, o.popularity.getDisk())}
+	ranked := o.lastPass.Load().ranking
+	next.transferFraction = ranked.mix.transferFraction
 	next.capacities = o.fleet.Load().capacities.addSample(view, &next.fleetSummary, float64(loop.CheckInterval)/float64(capacityTimeConstant))
+	next.capacities.assignClassWeights(view, ranked)
 	if o.config.IsEnabled && next.isSeeking() {
 		o.popularity.setDisk(next.disk)
 	}

@@ -29,20 +29,20 @@ type nodeChooser struct {
 }
 
 // chooseNode returns the node for a new replica, or 0. It balances the bytes that belong in a cache over the caches'
-// sizes, and the load of the others over the disks' speeds. Each popularity class is balanced by itself, so an error
+// sizes, and the load of the others over the disks' speeds. Each replicaClass is balanced by itself, so an error
 // in the estimate of a whole class, such as the videos without views, overloads no disk.
 func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, added replicaUsage) (best video.NodeID) {
 	var bestCosts [3]float64
 	comparedCount := 0
 	for server := range drawServers(c.view.Registered, c.random) {
-		if c.capacities[server.ID][diskTime].current == 0 || c.pending.nodes[server.ID].count >= maxPendingPerNode ||
+		if c.capacities[server.ID].getSpeed() == 0 || c.pending.nodes[server.ID].count >= maxPendingPerNode ||
 			!canReceive(server, placement, target, added.bytes+c.pending.nodes[server.ID].bytes) {
 			continue
 		}
-		used, speed := c.used.nodes[server.ID].add(added.nodeUsage, 1), c.capacities[server.ID][diskTime].current
-		classLoad := c.used.classLoads[nodeClass{server.ID, added.popularityClass}] + added.diskLoad
-		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), classLoad / speed, used.diskLoad / speed}
-		if cacheBytes := c.capacities[server.ID][cacheSpace].current; added.resource == cacheSpace || added.cacheBytes > 0 && cacheBytes == 0 {
+		used, speed := c.used.nodes[server.ID].add(added.nodeUsage, 1), c.capacities[server.ID].getSpeed()
+		classLoad := c.used.classLoads[nodeClass{server.ID, added.class}] + added.diskLoad
+		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), classLoad / (speed * c.capacities[server.ID].classWeights[added.class.density]), used.diskLoad / speed}
+		if cacheBytes := c.capacities[server.ID].resources[cacheSpace].current; added.resource == cacheSpace || added.cacheBytes > 0 && cacheBytes == 0 {
 			costs[1] = float64(used.cacheBytes) / cacheBytes
 		} else if added.isHeavy {
 			costs[1] = 0

@@ -59,9 +59,16 @@ func TestIdleNodeKeepsItsSpeedWhileACacheServesIt(t *testing.T) {
 	capacities := measureCapacities(view)
 	view.ByID[1].Status.Model = hardDisk.ScaleTimes(0.1)
 	require.Equal(t, model.AverageDisks([]model.Disk{hardDisk}), summarizeFleet(view, hardDisk).disk)
-	require.InDelta(t, 0.5, capacities.addSample(view, hardDisks, 1)[1][diskTime].current, 1e-9)
+	getRelativeSpeed := func() float64 {
+		next := capacities.addSample(view, hardDisks, 1)
+		return next[1].getSpeed() / next[2].getSpeed()
+	}
+	require.InDelta(t, 0.5, getRelativeSpeed(), 1e-9)
+	view.ByID[1].Status.Model = hardDisk
+	require.InDelta(t, 0.5, getRelativeSpeed(), 1e-9, "the cache has served half of its operations")
+	view.ByID[1].Status.Model = hardDisk.ScaleTimes(0.1)
 	view.ByID[1].Status.Utilization = 0.1
-	require.InDelta(t, 10, capacities.addSample(view, hardDisks, 1)[1][diskTime].current, 1e-9)
+	require.InDelta(t, 10, getRelativeSpeed(), 1e-9)
 }
 
 func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
@@ -73,7 +80,7 @@ func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
 
 func TestEachPopularityClassIsBalancedByItself(t *testing.T) {
 	view, a := newView(4), accounts{random: rand.New(rand.NewPCG(1, 1))}
-	a.used.addUsage(1, replicaUsage{nodeUsage: nodeUsage{diskLoad: 1000}, popularityClass: 10}, 1)
+	a.used.addUsage(1, replicaUsage{nodeUsage: nodeUsage{diskLoad: 1000}, class: replicaClass{popularity: 10}}, 1)
 	for range 400 {
 		added := replicaUsage{nodeUsage: nodeUsage{count: 1, diskLoad: 1}}
 		a.endReservation(a.reserveNode(view, measureCapacities(view), &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, math.MaxInt64), added, true)

@@ -56,6 +56,7 @@ type ranking struct {
 	// A score is the disk seconds that the counted views would save for each byte. Candidates from
 	// threshold up fit the budget, and those from cacheThreshold up fit the fleet's memory and flash.
 	threshold, cacheThreshold float64
+	mix                       replicaMix
 }
 
 func (r *ranking) getRankedBytes() int64 { return int64(rankedFraction * float64(r.budgetBytes)) }

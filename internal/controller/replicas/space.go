@@ -26,6 +26,16 @@ func acceptsReplica(server *health.Server, byteCount int64) bool {
 	})
 }
 
+// sumNodeSpaceBytes returns the space for replicas on the node's available disks, and the part in use.
+func sumNodeSpaceBytes(server *health.Server) (spaceBytes, usedBytes float64) {
+	for index := range server.Status.Disks {
+		if disk := &server.Status.Disks[index]; !disk.State.IsUnavailable() {
+			spaceBytes, usedBytes = spaceBytes+float64(computeSpaceBytes(disk)), usedBytes+float64(disk.ReplicaBytes)
+		}
+	}
+	return spaceBytes, usedBytes
+}
+
 // sumSpaceBytes returns the space for replicas on the nodes that stay in the cluster, and the part in use. A node that is
 // down keeps its share, so that an outage removes no replica elsewhere. One that has not answered yet counts as an average one.
 func sumSpaceBytes(view *health.View) (spaceBytes, usedBytes float64) {
@@ -37,11 +47,8 @@ func sumSpaceBytes(view *health.View) (spaceBytes, usedBytes float64) {
 		if nodeCount++; len(server.Status.Disks) > 0 {
 			knownCount++
 		}
-		for index := range server.Status.Disks {
-			if disk := &server.Status.Disks[index]; !disk.State.IsUnavailable() {
-				spaceBytes, usedBytes = spaceBytes+float64(computeSpaceBytes(disk)), usedBytes+float64(disk.ReplicaBytes)
-			}
-		}
+		nodeSpaceBytes, nodeUsedBytes := sumNodeSpaceBytes(server)
+		spaceBytes, usedBytes = spaceBytes+nodeSpaceBytes, usedBytes+nodeUsedBytes
 	}
 	return spaceBytes * nodeCount / max(knownCount, 1), usedBytes * nodeCount / max(knownCount, 1)
 }

@@ -27,6 +27,8 @@ type catalogTotals struct {
 	// The template is the last version that needed no runs.
 	templateBytes  int64
 	templateRanges []replica.Range
+	// sample has some of the versions that needed no runs.
+	sample versionSample
 }
 
 // addVersion ranks a version without runs as the template with its views. Popular videos get their runs
@@ -37,6 +39,7 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 	switch {
 	case !needsRuns(version.Placement):
 		t.templateCount++
+		t.sample.offerVersion(version)
 		t.templateBytes, t.templateRanges = version.FragmentBytes, append(t.templateRanges[:0], version.ranges...)
 	case t.templateCount < minTemplateCount:
 		return
@@ -93,6 +96,7 @@ func (o *Optimizer) rankCatalog(ctx context.Context, previous ranking, fleet fle
 		}
 		next.budgetBytes, next.cacheThreshold, next.isSampled = o.getBudgetBytes(storedBytes), cacheThreshold, scale > 1
 		next.threshold = max(replica.ComputeMinScore(o.popularity.getDisk()), totals.scores.findThreshold(int64(rankedFraction*float64(next.budgetBytes)*rankedShare)))
+		next.mix = next.measureMix(totals.sample.versions)
 		return &next, nil
 	}
 }

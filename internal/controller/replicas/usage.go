@@ -34,9 +34,17 @@ type replicaUsage struct {
 	// resource serves most of its reads.
 	resource resource
 	// density is the use of resource for each byte, as a load. A cached byte displaces one at the threshold.
-	density         float64
-	popularityClass int
-	isHeavy         bool
+	density float64
+	// viewDensity is the disk time that one view needs for each of its bytes, and transferFraction the part of it that is transfer.
+	viewDensity, transferFraction float64
+	class                         replicaClass
+	isHeavy                       bool
+}
+
+// replicaClass is a set of replicas whose load is balanced by itself.
+type replicaClass struct {
+	popularity int
+	density    densityClass
 }
 
 // usageTable holds the usage of each node and their total. The zero value is empty.
@@ -48,8 +56,8 @@ type usageTable struct {
 }
 
 type nodeClass struct {
-	node            video.NodeID
-	popularityClass int
+	node  video.NodeID
+	class replicaClass
 }
 
 func (t *usageTable) allocate() {
@@ -61,7 +69,7 @@ func (t *usageTable) allocate() {
 func (t *usageTable) addUsage(node video.NodeID, added replicaUsage, sign int64) {
 	t.allocate()
 	t.nodes[node], t.total = t.nodes[node].add(added.nodeUsage, sign), t.total.add(added.nodeUsage, sign)
-	t.classLoads[nodeClass{node, added.popularityClass}] += float64(sign) * added.diskLoad
+	t.classLoads[nodeClass{node, added.class}] += float64(sign) * added.diskLoad
 }
 
 func (t *usageTable) addTable(added usageTable) {
@@ -87,6 +95,8 @@ type storedRange struct {
 	load float64
 	// cacheScore is the load for each byte that memory or flash would save, or 0 without evidence for it.
 	cacheScore float64
+	// viewLoad is the whole range's load for one view.
+	viewLoad, transferFraction float64
 }
 
 // listStoredRanges yields the ranges of a replica of the version, or of one that is about to be added to it.
@@ -105,6 +115,7 @@ func (v assessedVersion) listStoredRanges(stored video.Copy) iter.Seq[storedRang
 			// A mean size is rounded down, by less than a byte.
 			objectCount += int64(part.Objects.Count)
 			next := storedRange{start: offset, end: offset + part.Bytes + objectCount, load: v.views * part.CacheGain * float64(part.Bytes) / float64(counts.primary+counts.alternate)}
+			next.viewLoad, next.transferFraction = part.CacheGain*float64(part.Bytes), part.TransferFraction
 			if v.views >= minEvidenceViews {
 				next.cacheScore = v.views * part.CacheGain / float64(max(counts.primary, 1))
 			}
@@ -121,9 +132,10 @@ func (v assessedVersion) estimateUsage(ranked *ranking, stored video.Copy) repli
 
 // visitUsage is estimateUsage, and visits the ranges that may be assigned to a cache.
 func (v assessedVersion) visitUsage(ranked *ranking, stored video.Copy, visit func(storedRange)) replicaUsage {
-	used := replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: v.EstimateCopyBytes(stored)}, popularityClass: min(max(math.Ilogb(v.views), 0), popularityClassCount-1)}
-	var cachedLoad float64
+	used := replicaUsage{nodeUsage: nodeUsage{count: 1, bytes: v.EstimateCopyBytes(stored)}}
+	var cachedLoad, viewLoad, transferLoad float64
 	for part := range v.listStoredRanges(stored) {
+		viewLoad, transferLoad = viewLoad+part.viewLoad, transferLoad+part.transferFraction*part.viewLoad
 		if part.cacheScore < ranked.cacheThreshold {
 			used.diskLoad += part.load
 		} else if !stored.IsAlternate() {
@@ -133,6 +145,10 @@ func (v assessedVersion) visitUsage(ranked *ranking, stored video.Copy, visit fu
 			visit(part)
 		}
 	}
+	if viewLoad > 0 {
+		used.viewDensity, used.transferFraction = viewLoad/float64(used.bytes), transferLoad/viewLoad
+	}
+	used.class = replicaClass{min(max(math.Ilogb(v.views), 0), popularityClassCount-1), ranked.mix.classifyDensity(used.viewDensity)}
 	used.isHeavy, used.density = used.diskLoad >= heavyDiskShare*ranked.diskLoad, used.diskLoad/float64(used.bytes)
 	if stored.IsAlternate() {
 		used.density *= alternateDensityFactor

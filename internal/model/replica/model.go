@@ -32,7 +32,10 @@ const (
 
 // leaveProbabilities are the chances, in each phase, that a player does not request a run's next
 // segment because it switches, seeks or stops.
-var leaveProbabilities = [model.PhaseCount]float64{0.55, 0.3, 0.14, 0.08}
+var leaveProbabilities = [...]float64{0.55, 0.3, 0.14, 0.08, auxiliaryPhase: 0.04}
+
+// auxiliaryPhase stands for all phases of audio and subtitles, which a switch of the rendition does not interrupt.
+const auxiliaryPhase = model.PhaseCount
 
 // In the first switchingPhaseCount phases, players climb to their rendition. A single file has no such phases.
 const switchingPhaseCount = 2
@@ -44,7 +47,9 @@ type Range struct {
 	// Gain is the disk seconds that a replica saves for each byte and each view of the video.
 	// CacheGain is the same for the disk time that remains, which memory or flash would save.
 	Gain, CacheGain float64
-	RunIndex        int
+	// TransferFraction is the part of CacheGain that is not positioning.
+	TransferFraction float64
+	RunIndex         int
 	// IsLeading marks the first 10 minutes of a run, or the first hour of an auxiliary one. Such ranges share files.
 	IsLeading bool
 }
@@ -52,8 +57,8 @@ type Range struct {
 // GetAlternateGain is Gain for an alternate replica.
 func (r Range) GetAlternateGain() float64 { return min(alternateGainFactor*r.CacheGain, r.Gain) }
 
-// byteTimes are the disk seconds for each requested byte.
-type byteTimes struct{ fragments, replica float64 }
+// byteTimes are the disk seconds for each requested byte, and the part of a replica's that is transfer.
+type byteTimes struct{ fragments, replica, transferFraction float64 }
 
 // Model is immutable.
 type Model struct {
@@ -61,7 +66,7 @@ type Model struct {
 	Disk     model.Disk
 	requests requestModel
 	// times is indexed by the size class of video.SegmentSeconds of a run, and by the phase.
-	times [sizeClassCount][model.PhaseCount]byteTimes
+	times [sizeClassCount][len(leaveProbabilities)]byteTimes
 }
 
 // NewModel returns the model of a typical disk and of the viewers. bitrateShares may be empty.
@@ -73,8 +78,9 @@ func NewModel(disk model.Disk, profile *model.ViewingProfile, bitrateShares []ap
 		for phase := range leaveProbabilities {
 			report.LeaveProbability = leaveProbabilities[phase]
 			m.times[class][phase] = byteTimes{
-				fragments: selection.EstimateObjectTime(report, size, video.DataFragments) / size,
-				replica:   selection.EstimateObjectTime(report, size, 1) / size,
+				fragments:        selection.EstimateObjectTime(report, size, video.DataFragments) / size,
+				replica:          selection.EstimateObjectTime(report, size, 1) / size,
+				transferFraction: selection.EstimateTransferFraction(report, size),
 			}
 		}
 	}
@@ -88,7 +94,9 @@ func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Durat
 	listedShares := m.requests.assignBitrateShares(runs, length)
 	for index, run := range runs {
 		class, minPhase := model.ClassifyRun(runs, index), 0
-		if class.Count == 1 && !class.IsAuxiliary {
+		if class.IsAuxiliary {
+			minPhase = auxiliaryPhase
+		} else if class.Count == 1 {
 			minPhase = switchingPhaseCount
 		}
 		shares := m.requests.estimateShares(class, listedShares[index])
@@ -104,7 +112,7 @@ func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Durat
 			times := m.times[min(sizeClass, sizeClassCount-1)][max(phase, minPhase)]
 			ranges = append(ranges, Range{
 				Objects: video.ObjectRange{First: run.Segments.First + first, Count: end - first}, Bytes: int64(end-first) * int64(run.SegmentBytes),
-				Gain: requestCount * (times.fragments - times.replica), CacheGain: requestCount * times.replica,
+				Gain: requestCount * (times.fragments - times.replica), CacheGain: requestCount * times.replica, TransferFraction: times.transferFraction,
 				RunIndex: index, IsLeading: rangeIndex < fixedRangeCount || run.IsAuxiliary && rangeIndex == fixedRangeCount,
 			})
 			first = end

@@ -59,7 +59,7 @@ func TestTrafficOverridesTheOperatorsSharesAndThePrior(t *testing.T) {
 	const high, low, audio = 0, 1000, 2000
 	var profile model.ViewingProfile
 	prior := NewModel(newDisk(1), &profile, nil)
-	require.IsDecreasing(t, []float64{getGain(prior, audio+100), getGain(prior, low), getGain(prior, low+30), getGain(prior, high+30), getGain(prior, high+100)})
+	require.IsDecreasing(t, []float64{getGain(prior, audio+30), getGain(prior, low), getGain(prior, low+30), getGain(prior, high+30), getGain(prior, high+100)})
 
 	shares := []api.BitrateShare{{Bitrate: 5e6, Share: 95}, {Bitrate: 1e5, Share: 5}}
 	listed := NewModel(newDisk(1), &profile, shares)
