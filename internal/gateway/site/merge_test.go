@@ -286,6 +286,8 @@ func TestFailbackKeepsWritesAndTakedowns(t *testing.T) {
 		"withdrawal before a second promotion": "upload, mirror, promote, former withdraw, promote-former, failback",
 		"upload before a second promotion":     "upload, mirror, promote, former upload, promote-former, failback",
 		"upload over a purged version":         "upload, mirror, upload, mirror, promote, former purge, promoted rollback, merge-settings, promoted upload, failback",
+		"undelete of an uncopied version":      "upload, mirror, upload, delete, wait, mirror, promote, promoted upload, promote-former, promoted undelete, former delete, failback",
+		"undelete beside a delete":             "upload, mirror, promote, promoted delete, former delete, former undelete, failback",
 		"publication of a purged version":      "upload, mirror, upload, purge, delete, wait, mirror, promote, promoted undelete, promoted release, failback",
 	} {
 		t.Run(name, func(t *testing.T) { testHistory(t, 0, func(*simulation) string { return history }) })

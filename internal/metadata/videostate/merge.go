@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/schema"
 )
 
 // MergeInput has the two states of an ID after a promotion.
@@ -61,7 +62,7 @@ func (m *merger) selectCurrent() {
 		// The record of the delete may have expired, and the mirror needs it.
 		if m.merged.DeletionOrder = max(1, m.merged.DeletionOrder); hasFormerVersion {
 			m.addConflict("the former primary has version %s of a video that was deleted here; its trash keeps it", theirs.GetPublicVersion())
-		} else if theirs != nil && (former.HasAvailability || former.HasFiles || slices.ContainsFunc(m.Former.Versions, m.isNew)) {
+		} else if theirs != nil && (former.HasDelete || former.HasAvailability || former.HasFiles || slices.ContainsFunc(m.Former.Versions, m.isNew)) {
 			m.addConflict("the former primary has changed a video that was deleted here; it stays in the trash")
 		}
 	case !local.HasVersion && former.IsDeleted:
@@ -96,7 +97,9 @@ func (m *merger) hasFormerDeleted(version video.Version) bool {
 		return m.Former.IsTrashed(theirs) && (m.formerWrites.HasDelete || shared != nil && !shared.IsTrashed)
 	}
 	isOfCurrentVideo := m.Former.Current != nil && ours != nil && ours.FirstCreatedAt.Equal(m.Former.Current.FirstCreatedAt)
-	return shared != nil && m.formerWrites.HasDelete && !isOfCurrentVideo
+	// The base lacks a version that was deleted before its copy.
+	precedesBase := ours != nil && schema.EncodeTime(ours.CreatedAt) <= min(m.base.Orders.Deletion, m.Local.DeletionOrder)
+	return (shared != nil || precedesBase) && m.formerWrites.HasDelete && !isOfCurrentVideo
 }
 
 // mergeAvailability applies to the version that selectCurrent has selected, whichever that is, or else to the trash.
