@@ -65,6 +65,14 @@ func (e *Estimator) Add(startedAt, serviceTime time.Duration, byteCount int) {
 	e.lastEnd = max(e.lastEnd, startedAt+serviceTime, 1)
 }
 
+// Reset discards all samples.
+func (e *Estimator) Reset() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.retainNewest(0)
+	e.pending, e.lastEnd, e.unfittedCount, e.disk = e.pending[:0], 0, 0, Disk{}
+}
+
 // commitSamples moves pending samples to the window, and reports whether there were any.
 func (e *Estimator) commitSamples(channels int) bool {
 	slices.SortFunc(e.pending, func(a, b pendingSample) int { return cmp.Compare(a.startedAt, b.startedAt) })

@@ -1,48 +1,120 @@
 package diskqueue
 
-import "time"
+import (
+	"math"
+	"time"
 
+	"github.com/sovira/vodstore/internal/platform/ring"
+)
+
+// journal/bugs/real_size_overload.md has the measurements behind these values.
 const (
-	// parallelChannels is the automatic channel count of a disk that has not proved serial.
+	// parallelChannels is the automatic channel count of a disk that is not serial.
 	parallelChannels = 8
-	// A disk is serial if reads take serialSlowdown times longer, and at least minSerialTime, while
-	// half of its channels are busy. It stops being so once single reads take under maxParallelTime.
-	serialSlowdown  = 2
-	minSerialTime   = 16 * time.Millisecond
-	maxParallelTime = 1500 * time.Microsecond
-	// maxConcurrencySample limits the effect of a hiccup.
-	maxConcurrencySample  = 200 * time.Millisecond
-	minConcurrencySamples = 32
+	// A disk is serial if reads take serialSlowdown times longer, and at least minSerialTime, when they start as
+	// one of minConcurrentCount or more. It is not if single reads take under maxParallelTime.
+	serialSlowdown, minConcurrentCount = 2, 3
+	minSerialTime                      = 16 * time.Millisecond
+	maxParallelTime                    = 1500 * time.Microsecond
+	minConcurrencySamples              = 16
+	// Until that is known, a disk counts as serial if most single reads take minSeekTime. It then runs up to
+	// probeChannels operations, to find out. That is repeated after probeInterval.
+	minSeekTime, minSeekSamples = 4 * time.Millisecond, 8
+	probeChannels               = 4
+	probeInterval               = time.Hour
+	// A hard disk transfers positioningBytes in the time of one positioning. Read times are compared
+	// for each such unit, since those of a manifest and a window differ tenfold.
+	positioningBytes = 2 << 20
+	// maxConcurrencySample limits the effect of a hiccup, for each running operation.
+	maxConcurrencySample = 200 * time.Millisecond
+	serialReadCount      = 64
 )
 
 // concurrencyDetector finds out whether a real disk serves one operation at a time. Concurrent
-// operations then wait inside it, where no deadline applies. The kernel's rotational flag does not
-// tell, because virtual disks and arrays set it too.
+// operations then wait inside it, where no deadline applies, and their times say nothing about its speed.
+// The kernel's rotational flag does not tell, because virtual disks and arrays set it too.
 type concurrencyDetector struct {
 	isSerial           bool
-	single, concurrent movingAverage // of read times in seconds
+	single, concurrent movingAverage // of seconds for each positioning
+	seekShare          movingAverage // 1 for each single read that took minSeekTime, and otherwise 0
+	probedAt           time.Duration
+	// serialReads has the latest reads without the time that they overlapped with earlier ones, which ended at readEndedAt.
+	serialReads *ring.Buffer[serialRead]
+	readEndedAt time.Duration
+}
+
+type serialRead struct {
+	sample
+	startedAt time.Duration
+}
+
+func newConcurrencyDetector() *concurrencyDetector {
+	return &concurrencyDetector{serialReads: ring.New[serialRead](serialReadCount)}
 }
 
 // addRead records a read that started with runningCount operations in progress, including itself.
-func (c *concurrencyDetector) addRead(runningCount int, duration time.Duration) {
-	seconds := min(duration, maxConcurrencySample).Seconds()
-	if runningCount == 1 {
-		c.single.addValue(seconds)
-	} else if runningCount >= parallelChannels/2 {
+// It returns how long the read has waited inside the disk, if that is serial.
+func (c *concurrencyDetector) addRead(runningCount int, read sample, endedAt time.Duration) (wait time.Duration) {
+	seconds := min(read.time.Seconds()/(1+float64(read.bytes)/positioningBytes), float64(runningCount)*maxConcurrencySample.Seconds())
+	if runningCount >= minConcurrentCount {
 		c.concurrent.addValue(seconds)
+	} else if runningCount == 1 {
+		c.single.addValue(seconds)
+		c.seekShare.addValue(math.Floor(min(1, seconds/minSeekTime.Seconds())))
+	}
+	wait = max(0, min(c.readEndedAt-(endedAt-read.time), read.time))
+	read.time, c.readEndedAt = read.time-wait, max(c.readEndedAt, endedAt)
+	c.serialReads.Add(serialRead{read, endedAt - read.time})
+	if !c.isSerial {
+		return 0
+	}
+	return wait
+}
+
+// isProbing reports whether the disk only counts as serial for lack of concurrent reads.
+func (c *concurrencyDetector) isProbing() bool {
+	return c != nil && c.isSerial && c.concurrent.count < minConcurrencySamples
+}
+
+// update sets isSerial, and reports whether the disk has just become serial.
+func (c *concurrencyDetector) update(now time.Duration) (hasBecomeSerial bool) {
+	if !c.isSerial || c.isProbing() {
+		c.probedAt = now
+	} else if now-c.probedAt > probeInterval {
+		c.concurrent = movingAverage{}
+	}
+	wasSerial, hasSingle := c.isSerial, c.single.count >= minSeekSamples
+	switch {
+	case c.concurrent.count < minConcurrencySamples:
+		c.isSerial = hasSingle && c.seekShare.mean > 0.5
+	case wasSerial && hasSingle && c.single.mean < maxParallelTime.Seconds():
+		c.isSerial, c.concurrent, c.seekShare = false, movingAverage{}, movingAverage{}
+	default:
+		c.isSerial = c.concurrent.mean > minSerialTime.Seconds() && (!hasSingle || c.concurrent.mean > serialSlowdown*c.single.mean)
+		if c.isSerial && !wasSerial {
+			c.single = movingAverage{} // The disk may have become slower instead.
+		}
+	}
+	return c.isSerial && !wasSerial
+}
+
+// selectChannels applies the detector's result. The times of a disk that was wrongly taken for parallel are replaced.
+func (d *device) selectChannels(now time.Duration) {
+	if d.concurrency.update(now) {
+		d.estimator.Reset()
+		for _, read := range d.concurrency.serialReads.Values() {
+			d.estimator.Add(read.startedAt, read.time, read.bytes)
+		}
+	}
+	if d.channels = parallelChannels; d.concurrency.isSerial {
+		d.channels = 1
 	}
 }
 
-func (c *concurrencyDetector) selectChannels() int {
-	hasSingle := c.single.count >= minConcurrencySamples
-	isParallel := hasSingle && c.concurrent.mean < serialSlowdown*c.single.mean
-	if c.isSerial && (isParallel || hasSingle && c.single.mean < maxParallelTime.Seconds()) {
-		c.isSerial, c.concurrent = false, movingAverage{}
-	} else if !c.isSerial && !isParallel && c.concurrent.count >= minConcurrencySamples && c.concurrent.mean > minSerialTime.Seconds() {
-		c.isSerial, c.single = true, movingAverage{}
+// getMaxRunning returns the number of operations that may run at once.
+func (d *device) getMaxRunning() int {
+	if d.concurrency.isProbing() && !d.isRateLimited {
+		return probeChannels
 	}
-	if c.isSerial {
-		return 1
-	}
-	return parallelChannels
+	return d.channels
 }

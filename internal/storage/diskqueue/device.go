@@ -38,7 +38,7 @@ func newDevices(count, channels int) []*device {
 	for index := range devices {
 		devices[index] = &device{channels: channels}
 		if channels == 0 {
-			devices[index].channels, devices[index].concurrency = parallelChannels, &concurrencyDetector{}
+			devices[index].channels, devices[index].concurrency = parallelChannels, newConcurrencyDetector()
 		}
 	}
 	return devices
@@ -57,11 +57,12 @@ func (d *device) remove(operation *Operation) {
 
 // dispatch moves the next operation to running. It returns nil if none may start.
 func (d *device) dispatch(now time.Duration) *Operation {
-	if len(d.running) >= d.channels {
+	maxRunning := d.getMaxRunning()
+	if len(d.running) >= maxRunning {
 		return nil
 	}
 	// A quarter of the channels is reserved, so that at low load a read does not wait for a copy.
-	isReserved := d.lowPriorityCount >= d.channels-d.channels/4
+	isReserved := d.lowPriorityCount >= maxRunning-maxRunning/4
 	class := Foreground
 	if !isReserved {
 		class = d.selectClass()

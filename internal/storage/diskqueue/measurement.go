@@ -99,6 +99,10 @@ type measurement struct {
 func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
 	operation, device := c.operation, c.device
 	startedAt := operation.startedAt
+	if device.concurrency != nil && len(c.samples) == 1 && c.samples[0].isFitted && !c.injection.isActive() {
+		wait := device.concurrency.addRead(c.runningCount, c.samples[0], endedAt)
+		startedAt, c.samples[0].time = startedAt+wait, c.samples[0].time-wait
+	}
 	q.totals.BusyTime[operation.Class] += endedAt - startedAt
 	if operation.Class == Foreground {
 		device.foregroundTime += endedAt - startedAt
@@ -126,9 +130,6 @@ func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
 		device.estimator.Add(startedAt, sample.time, sample.bytes)
 		device.rateLimit.addSample(sample, operation.Class, idleTime)
 		startedAt, idleTime = startedAt+sample.time, 0
-		if device.concurrency != nil {
-			device.concurrency.addRead(c.runningCount, sample.time)
-		}
 		if ratio := sample.time.Seconds() / float64(sample.bytes); sample.bytes > 0 {
 			device.secondsPerByteBound = min(cmp.Or(device.secondsPerByteBound, ratio), ratio)
 		}
@@ -191,7 +192,7 @@ func (d *device) measure(now time.Duration, interval smoother) {
 	interval.updateRate(&d.utilization, max(busyTime-d.measuredTime, d.limitedTime).Seconds()/float64(d.channels))
 	d.utilization, d.measuredTime, d.limitedTime = max(0, min(1, d.utilization)), busyTime, 0
 	if d.concurrency != nil {
-		d.channels = d.concurrency.selectChannels()
+		d.selectChannels(now)
 	}
 	d.fitted = d.estimator.Fit(d.channels)
 	d.rateLimit.measureOperationRate(now)
