@@ -24,6 +24,9 @@ import (
 // Alignment divides the offset and the length of every extent, so that no two share a page.
 const Alignment = 4096
 
+// An allocation may have a further piece for each minPieceBytes. Each costs a sequential reader one positioning.
+const minPieceBytes = 16 << 20
+
 // Extent is a range of a slab that is contiguous on the disk.
 type Extent struct {
 	Slab           int
@@ -65,15 +68,18 @@ type Arena struct {
 	free  []Extent // by address; no two can be merged
 }
 
-// Allocation is an extent in use. It becomes free with its last reference, so no reader sees it reused.
+// Allocation is a range of a slab in use. It becomes free with its last reference, so no reader sees it reused.
 type Allocation struct {
+	// Extent has the Address of the first piece.
 	Extent
+	// pieces are the parts of the range that are contiguous on the disk.
+	pieces     []Extent
 	arena      *Arena
 	references atomic.Int32
 }
 
 // Load returns the arena of the slabs in directory, which need not exist. allocations[i] is the range used[i], of
-// which Address is ignored. It is nil if the slabs lack that range in one piece, or if it overlaps another.
+// which Address is ignored. It is nil if the slabs lack a part of that range, or if it overlaps another.
 func Load(directory string, used []Extent, monitor Monitor) (loaded *Arena, allocations []*Allocation, err error) {
 	extents, err := listSlabExtents(directory, false, monitor)
 	if err != nil {
@@ -86,21 +92,44 @@ func Load(directory string, used []Extent, monitor Monitor) (loaded *Arena, allo
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return compareOffsets(used[a], used[b]) })
 	slices.SortFunc(extents, compareOffsets)
-	for _, rest := range extents {
-		for ; len(indexes) > 0 && compareOffsets(used[indexes[0]], rest.slice(rest.Length, 0)) < 0; indexes = indexes[1:] {
-			next := used[indexes[0]]
-			if start := next.Offset - rest.Offset; next.Slab == rest.Slab && start >= 0 && next.Length <= rest.Length-start {
-				loaded.free, allocations[indexes[0]] = append(loaded.free, rest.slice(0, start)), loaded.newAllocation(rest.slice(start, next.Length))
-				rest = rest.slice(start+next.Length, rest.Length-start-next.Length)
-			}
+	loaded.totalBytes.Store(sumLengths(extents))
+	for _, index := range indexes {
+		next := used[index]
+		for len(extents) > 0 && compareOffsets(extents[0].slice(extents[0].Length, 0), next) <= 0 {
+			loaded.free, extents = append(loaded.free, extents[0]), extents[1:]
 		}
-		loaded.free = append(loaded.free, rest)
+		if len(extents) == 0 || compareOffsets(extents[0], next) > 0 {
+			continue
+		}
+		skipped := next.Offset - extents[0].Offset
+		if pieces := listPieces(extents, skipped+next.Length, len(extents)); pieces != nil {
+			last := len(pieces) - 1
+			extents[last] = extents[last].slice(pieces[last].Length, extents[last].Length-pieces[last].Length)
+			loaded.free, extents = append(loaded.free, pieces[0].slice(0, skipped)), extents[last:]
+			pieces[0] = pieces[0].slice(skipped, pieces[0].Length-skipped)
+			allocations[index] = loaded.newAllocation(pieces)
+		}
 	}
+	loaded.free = append(loaded.free, extents...)
 	loaded.free = slices.DeleteFunc(loaded.free, func(extent Extent) bool { return extent.Length == 0 })
 	slices.SortFunc(loaded.free, compareAddresses)
-	loaded.totalBytes.Store(sumLengths(extents))
 	loaded.freeBytes.Store(sumLengths(loaded.free))
 	return loaded, allocations, nil
+}
+
+// listPieces returns the first length bytes of extents, which are sorted by offset. It returns nil unless
+// those are consecutive in one slab, and take at most maxCount extents.
+func listPieces(extents []Extent, length int64, maxCount int) []Extent {
+	for index, next := range extents[:min(len(extents), maxCount)] {
+		if index > 0 && compareOffsets(extents[index-1].slice(extents[index-1].Length, 0), next) != 0 {
+			break
+		}
+		if length <= next.Length {
+			return append(slices.Clone(extents[:index]), next.slice(0, length))
+		}
+		length -= next.Length
+	}
+	return nil
 }
 
 func sumLengths(extents []Extent) (byteCount int64) {
@@ -127,27 +156,54 @@ func (a *Arena) ListFree() []Extent {
 	return slices.Clone(a.free)
 }
 
-func (a *Arena) newAllocation(extent Extent) *Allocation {
-	allocation := &Allocation{Extent: extent, arena: a}
+func (a *Arena) newAllocation(pieces []Extent) *Allocation {
+	allocation := &Allocation{Extent: pieces[0].slice(0, sumLengths(pieces)), pieces: pieces, arena: a}
 	allocation.Retain()
 	return allocation
 }
 
-// Allocate returns the outermost free extent of byteCount bytes that begins at minAddress or later, or nil.
+// Allocate returns a free range of byteCount bytes that begins at minAddress or later, or nil.
+// It is the outermost of those with the fewest pieces.
 func (a *Arena) Allocate(byteCount, minAddress int64) *Allocation {
 	length := AlignLength(byteCount)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	index := slices.IndexFunc(a.free, func(extent Extent) bool { return extent.Length >= length && extent.Address >= minAddress })
-	if index < 0 || length <= 0 {
+	if length <= 0 {
 		return nil
 	}
-	found := a.free[index]
-	if a.free[index] = found.slice(length, found.Length-length); found.Length == length {
-		a.free = slices.Delete(a.free, index, index+1)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	pieces := a.findFreePieces(length, minAddress)
+	if pieces == nil {
+		return nil
+	}
+	for _, piece := range pieces {
+		index, _ := slices.BinarySearchFunc(a.free, piece, compareAddresses)
+		if a.free[index] = a.free[index].slice(piece.Length, a.free[index].Length-piece.Length); a.free[index].Length == 0 {
+			a.free = slices.Delete(a.free, index, index+1)
+		}
 	}
 	a.freeBytes.Add(-length)
-	return a.newAllocation(found.slice(0, length))
+	return a.newAllocation(pieces)
+}
+
+// findFreePieces requires the mutex. A long video needs several pieces, because ext4 interrupts its free space about every 2 GB.
+func (a *Arena) findFreePieces(length, minAddress int64) (best []Extent) {
+	if index := slices.IndexFunc(a.free, func(extent Extent) bool { return extent.Length >= length && extent.Address >= minAddress }); index >= 0 {
+		return []Extent{a.free[index].slice(0, length)}
+	}
+	maxCount := int(1 + length/minPieceBytes)
+	if maxCount == 1 || length > a.GetFreeBytes() {
+		return nil
+	}
+	byOffset := slices.SortedFunc(slices.Values(a.free), compareOffsets)
+	for index, first := range byOffset {
+		if first.Address < minAddress {
+			continue
+		}
+		if pieces := listPieces(byOffset[index:], length, maxCount); pieces != nil && (best == nil || len(pieces) < len(best) || first.Address < best[0].Address) {
+			best, maxCount = pieces, len(pieces)
+		}
+	}
+	return best
 }
 
 func (a *Arena) addFree(added Extent) {
@@ -206,7 +262,9 @@ func (a *Allocation) Retain() { a.references.Add(1) }
 // Release drops a reference. The allocation may be nil.
 func (a *Allocation) Release() {
 	if a != nil && a.references.Add(-1) == 0 {
-		a.arena.addFree(a.Extent)
+		for _, piece := range a.pieces {
+			a.arena.addFree(piece)
+		}
 	}
 }
 

@@ -78,3 +78,44 @@ func TestExtentIsReusedOnlyAfterItsLastReference(t *testing.T) {
 	first.Release()
 	require.Equal(t, first.Extent, tested.Allocate(1, 0).Extent)
 }
+
+func TestLongReplicaTakesSeveralPiecesOfASlab(t *testing.T) {
+	const gigabyte, gap = 1 << 30, 8 << 20
+	tested := &Arena{}
+	for index := range int64(3) {
+		tested.addFree(Extent{Slab: 1, Offset: index * 2 * gigabyte, Length: 2 * gigabyte, Address: (1 + index) * (2*gigabyte + gap)})
+	}
+	for index := range int64(100) { // These are further outside, but too short.
+		tested.addFree(Extent{Offset: index * gap, Length: gap, Address: 2 * index * gap})
+	}
+	initial := tested.ListFree()
+	first := tested.Allocate(3*gigabyte, 0)
+	require.Equal(t, Extent{Slab: 1, Length: 3 * gigabyte, Address: 2*gigabyte + gap}, first.Extent)
+	second := tested.Allocate(3*gigabyte, 0)
+	require.EqualValues(t, 3*gigabyte, second.Offset)
+	require.Nil(t, tested.Allocate(50*gap, 0))
+	first.Release()
+	second.Release()
+	require.Equal(t, initial, tested.ListFree())
+}
+
+func TestLoadFindsARangeInSeveralPieces(t *testing.T) {
+	const page = Alignment
+	directory := createSlabs(t)
+	slab, err := os.OpenFile(getSlabPath(directory, 0), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer slab.Close()
+	// The slab's pages from 8 on move down, so that its page 4 does not follow page 3 on the disk.
+	if err := unix.Fallocate(int(slab.Fd()), unix.FALLOC_FL_COLLAPSE_RANGE, 4*page, 4*page); err != nil {
+		t.Skipf("the file system of %s cannot collapse a range: %v", directory, err)
+	}
+	empty, _, err := Load(directory, nil, ignoreCall)
+	require.NoError(t, err)
+	loaded, allocations, err := Load(directory, []Extent{{Offset: page, Length: 5 * page}, {Offset: 6 * page, Length: page}}, ignoreCall)
+	require.NoError(t, err)
+	require.Equal(t, empty.GetFreeBytes()-6*page, loaded.GetFreeBytes())
+	require.Greater(t, len(allocations[0].pieces), 1)
+	allocations[0].Release()
+	allocations[1].Release()
+	require.Equal(t, empty.ListFree(), loaded.ListFree())
+}

@@ -17,8 +17,9 @@ import (
 
 const (
 	temporarySuffix = ".tmp"
-	// A slab has at most 1/slabDivisor of the disk. A write locks its slab, so it delays few reads.
-	slabDivisor = 64
+	// A slab has 1/slabDivisor of the disk. A write locks its slab, so it delays few reads.
+	// On a small disk it has a quarter, up to minSlabBytes, because a replica must fit into one.
+	slabDivisor, minSlabBytes = 64, 1 << 30
 	// The arena takes at most 1/arenaDivisor of the disk, and leaves 1/spareDivisor of it free.
 	arenaDivisor, spareDivisor = 2, 20
 	// fiemapRequest is FS_IOC_FIEMAP of linux/fs.h, and fiemapSync is FIEMAP_FLAG_SYNC.
@@ -189,14 +190,15 @@ func allocateSlab(directory, path string, monitor Monitor) (isFull bool, err err
 	defer file.Close()
 	// The extent trees need a few blocks, also to punch the holes.
 	const metadataDivisor = 2000
-	length := min(totalBytes/slabDivisor, freeBytes-totalBytes/metadataDivisor) / Alignment * Alignment
+	slabBytes := max(totalBytes/slabDivisor, min(totalBytes/4, minSlabBytes))
+	length := min(slabBytes, freeBytes-totalBytes/metadataDivisor) / Alignment * Alignment
 	if length > 0 {
 		err = unix.Fallocate(int(file.Fd()), 0, 0, length)
 	}
 	if err != nil && !errors.Is(err, unix.ENOSPC) {
 		return false, fmt.Errorf("allocate %d bytes for %s: %w", length, path, err)
 	}
-	return err != nil || length <= totalBytes/slabDivisor-Alignment, nil
+	return err != nil || length <= slabBytes-Alignment, nil
 }
 
 func getSpace(path string) (totalBytes, freeBytes int64, err error) {

@@ -23,6 +23,7 @@ func (w *Writer) allocateThrough(end int64) {
 	if end > target {
 		target = end + min(end, maxAllocationStep)
 	}
+	_ = w.disk.shrinkArena(w.ctx, 2*(target-allocated)+1) // After a failure the copy only gets no allocation.
 	// A nearly full disk gets no allocation, because the copy may be smaller than expected.
 	if 2*(target-allocated) < w.disk.freeBytes.Load() && w.allocatedBytes.CompareAndSwap(allocated, target) {
 		w.disk.freeBytes.Add(allocated - target)
