@@ -8,6 +8,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 
 - [windows](windows.md): Reading several segments in one disk operation.
 - [physical-disks](physical-disks.md): Emulating disks, and counting disk time instead of reads.
+- [real-disks](real-disks.md): Real sizes on a block device: recognizing a serial disk, and replicas in one piece.
 - [library-benchmark](library-benchmark.md): Standing in for 40 million ladders with 3,600.
 - [cold-opens](cold-opens.md): Preloading inodes, listing through the disk queue, and the scrub's cursor.
 - [seek-order](seek-order.md): Ordering reads by position within their deadlines.
