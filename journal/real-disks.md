@@ -13,7 +13,7 @@ Milliseconds of one disk for each played segment, from the devices' counts and t
 | `bf122835` | 73 | 22 | **23** | 7 | 32.0 | 2.2 s; **5.1 s** | **22 of 892** |
 | Both fixes | 52 | 26 | 6 | 20 | 38.8 | 0.03 s; 0.9 s | 0 |
 
-- **Every node of `bf122835` ran 8 channels for the whole trial.** A read took 1.7 s on average, of which it needed 0.3 s. The nodes fitted 400 to 1,400 ms of positioning, and 8 of 12 no transfer rate at all.
+- **Every node ran 8 channels throughout a second trial of that code.** A read took 1.7 s on average, of which it needed 0.3 s. The nodes fitted 400 to 1,400 ms of positioning, and 8 of 12 at times no transfer rate.
   Windows therefore took all memory, and left none to the cache. Replicas were placed by those speeds, and the nodes' utilizations ranged from 0.37 to 0.97.
 - **The devices counted twice the nodes' operations.** `filefrag` showed 5 to 16 extents in each large replica, and one in each fragment file.
 
