@@ -22,15 +22,14 @@ const (
 
 func (s *server) newWindowReader(capacityBytes int64) *readahead.Reader {
 	return readahead.New(readahead.Config{
-		CapacityBytes: capacityBytes, Queue: s.queue, Now: time.Now,
-		ReadBlocks: func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, error) {
+		CapacityBytes: capacityBytes, Queue: s.queue, Now: time.Now, OnLoad: s.offerToFlash,
+		ReadBlocks: func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, func(), error) {
 			s.fragmentReads.Add(uint64(len(destinations)))
-			usage, err := s.store.ReadBlocks(blocks, destinations)
+			usage, fill, err := s.store.ReadBlocks(blocks, destinations)
 			if err == nil {
 				s.store.RecordReplicaRead(blocks.Key, blocks.Length)
-				s.offerToFlash(blocks, destinations)
 			}
-			return describeRead(blocks.Length, usage), err
+			return describeRead(blocks.Length, usage), fill, err
 		},
 	})
 }

@@ -78,13 +78,16 @@ func TestDirectReadReturnsUnalignedRanges(t *testing.T) {
 	file, err := fragmentstore.OSFileSystem{}.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
-	if !file.ReadDirect([][]byte{make([]byte, 4096)}, 0) {
+	if file.ReadDirect([][]byte{make([]byte, 4096)}, 0) == nil {
 		t.Skip("the file system has no O_DIRECT")
 	}
 	for _, offset := range []int{0, 91, len(content) - 5000} {
 		destinations := [][]byte{make([]byte, 1000), nil, make([]byte, len(content)-offset-1000)}
-		require.True(t, file.ReadDirect(destinations, int64(offset)))
+		fill := file.ReadDirect(destinations, int64(offset))
+		require.NotNil(t, fill)
+		require.NotNil(t, file.ReadDirect(destinations[:1], 1), "a later read must not overwrite the bytes")
+		fill()
 		require.True(t, slices.Equal(content[offset:], slices.Concat(destinations...)), "offset=%d", offset)
-		require.False(t, file.ReadDirect(destinations, int64(offset+1)), "beyond the end")
+		require.Nil(t, file.ReadDirect(destinations, int64(offset+1)), "beyond the end")
 	}
 }

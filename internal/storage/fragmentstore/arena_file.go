@@ -53,8 +53,11 @@ func (f *arenaFile) ReadVectorAt(destinations [][]byte, offset int64) error {
 	return f.slab.ReadVectorAt(destinations, f.allocation.Offset+offset)
 }
 
-func (f *arenaFile) ReadDirect(destinations [][]byte, offset int64) bool {
-	return f.contains(offset, countBytes(destinations)) && f.slab.ReadDirect(destinations, f.allocation.Offset+offset)
+func (f *arenaFile) ReadDirect(destinations [][]byte, offset int64) (fill func()) {
+	if !f.contains(offset, countBytes(destinations)) {
+		return nil
+	}
+	return f.slab.ReadDirect(destinations, f.allocation.Offset+offset)
 }
 
 func (f *arenaFile) ReadCached(destination []byte, offset int64) bool {

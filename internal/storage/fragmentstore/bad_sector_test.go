@@ -57,8 +57,11 @@ func (f cachingFileSystem) Open(path string) (fragmentstore.File, error) {
 	return cachedFile{cached, onDisk}, err
 }
 
-func (f cachedFile) ReadDirect(destinations [][]byte, offset int64) bool {
-	return f.onDisk.ReadVectorAt(destinations, offset) == nil
+func (f cachedFile) ReadDirect(destinations [][]byte, offset int64) (fill func()) {
+	if f.onDisk.ReadVectorAt(destinations, offset) != nil {
+		return nil
+	}
+	return func() {}
 }
 
 func TestVerificationReadsEveryByteFromTheDisk(t *testing.T) {

@@ -1,6 +1,7 @@
 package fragmentstore
 
 import (
+	"net"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -43,35 +44,41 @@ func releaseMapping(mapping []byte) {
 	}
 }
 
-func (f *osFile) ReadDirect(destinations [][]byte, offset int64) bool {
+func (f *osFile) ReadDirect(destinations [][]byte, offset int64) (fill func()) {
 	file, err := openFile(f.Name(), readFlags|unix.O_DIRECT)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer file.Close()
-	mapping, err := acquireMapping()
-	if err != nil {
-		return false
-	}
-	defer releaseMapping(mapping)
-	aligned := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageBytes:]
-	end, available := offset+countBytes(destinations), []byte(nil)
-	for _, destination := range destinations {
-		for len(destination) > 0 {
-			if len(available) == 0 {
-				start := offset - offset%directAlignment
-				length := min((end-start+directAlignment-1)/directAlignment*directAlignment, directBufferBytes)
-				count, err := unix.Pread(file.GetDescriptor(), aligned[:length], start)
-				if err != nil || int64(count) <= offset-start {
-					return false
-				}
-				available = aligned[offset-start : count]
-			}
-			count := copy(destination, available)
-			destination, available, offset = destination[count:], available[count:], offset+int64(count)
+	var mappings, chunks [][]byte
+	release := func() {
+		for _, mapping := range mappings {
+			releaseMapping(mapping)
 		}
 	}
-	return true
+	for end := offset + countBytes(destinations); offset < end; {
+		mapping, err := acquireMapping()
+		if err != nil {
+			release()
+			return nil
+		}
+		mappings = append(mappings, mapping)
+		aligned, start := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageBytes:], offset-offset%directAlignment
+		length := min((end-start+directAlignment-1)/directAlignment*directAlignment, directBufferBytes)
+		count, err := unix.Pread(file.GetDescriptor(), aligned[:length], start)
+		if err != nil || int64(count) <= offset-start {
+			release()
+			return nil
+		}
+		chunks, offset = append(chunks, aligned[offset-start:count]), start+int64(count)
+	}
+	return func() {
+		source := net.Buffers(chunks)
+		for _, destination := range destinations {
+			_, _ = source.Read(destination) // The chunks have enough bytes.
+		}
+		release()
+	}
 }
 
 func countBytes(slices [][]byte) (byteCount int64) {

@@ -46,8 +46,9 @@ type File interface {
 	Size() (int64, error)
 	// ReadVectorAt fills destinations with consecutive bytes, in one request to the disk.
 	ReadVectorAt(destinations [][]byte, offset int64) error
-	// ReadDirect is ReadVectorAt without the page cache. It returns false after any failure.
-	ReadDirect(destinations [][]byte, offset int64) bool
+	// ReadDirect is ReadVectorAt without the page cache. It returns nil after any failure. Otherwise
+	// the caller must call fill once, which copies the bytes to destinations and needs neither the disk nor the file.
+	ReadDirect(destinations [][]byte, offset int64) (fill func())
 	// IsCurrent reports whether the path that was opened still names this file, with this size.
 	IsCurrent(size int64) bool
 	// ReadCached fills destination and returns true if that needs no disk access.

@@ -167,7 +167,7 @@ func (f *monitoredFile) ReadVectorAt(destinations [][]byte, offset int64) error 
 	return f.File.ReadVectorAt(destinations, offset)
 }
 
-func (f *monitoredFile) ReadDirect(destinations [][]byte, offset int64) bool {
+func (f *monitoredFile) ReadDirect(destinations [][]byte, offset int64) (fill func()) {
 	defer f.disk.calls.end(f.disk.calls.begin(f.path, offset+countBytes(destinations)-1, hungReadTimeout))
 	return f.File.ReadDirect(destinations, offset)
 }

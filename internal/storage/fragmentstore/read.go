@@ -103,18 +103,19 @@ func (s *Store) ReadRange(requested Range) (data *buffer.Buffer, usage Usage, er
 }
 
 // ReadBlocks is ReadRange for blocks, in one operation, into destinations that total requested.Length bytes.
-func (s *Store) ReadBlocks(requested Range, destinations [][]byte) (usage Usage, err error) {
+// If fill is not nil, the caller must call it once to complete them. It needs no disk.
+func (s *Store) ReadBlocks(requested Range, destinations [][]byte) (usage Usage, fill func(), err error) {
 	handle, err := s.acquireHandle(requested.Key, requested.VideoIDLength == 0, &usage)
 	if err != nil {
-		return usage, err
+		return usage, nil, err
 	}
 	defer handle.Release()
 	fileOffset, covered := handle.locateRange(requested)
 	if !covered {
-		return usage, newUncoveredError(requested)
+		return usage, nil, newUncoveredError(requested)
 	}
-	usage.IsCached, err = s.fillFromFile(handle, fileOffset, destinations)
-	return usage, err
+	usage.IsCached, fill, err = s.fillFromFile(handle, fileOffset, destinations)
+	return usage, fill, err
 }
 
 func newUncoveredError(requested Range) error {
@@ -137,28 +138,33 @@ func (s *Store) readManifest(handle *handle) (manifest *buffer.Buffer, isCached 
 
 func (s *Store) readFile(handle *handle, fileOffset int64, length int) (data *buffer.Buffer, isCached bool, err error) {
 	data = buffer.Get(length)
-	if isCached, err = s.fillFromFile(handle, fileOffset, [][]byte{data.Bytes()}); err != nil {
+	isCached, fill, err := s.fillFromFile(handle, fileOffset, [][]byte{data.Bytes()})
+	if err != nil {
 		data.Release()
 		return nil, false, err
+	} else if fill != nil {
+		fill()
 	}
 	return data, isCached, nil
 }
 
-func (s *Store) fillFromFile(handle *handle, fileOffset int64, destinations [][]byte) (isCached bool, err error) {
+func (s *Store) fillFromFile(handle *handle, fileOffset int64, destinations [][]byte) (isCached bool, fill func(), err error) {
 	isDirect := s.readsDirectly.Load() && countBytes(destinations) >= minDirectBytes
 	for len(destinations) > 0 && readCached(handle.file, destinations[0], fileOffset, isDirect) {
 		fileOffset, destinations = fileOffset+int64(len(destinations[0])), destinations[1:]
 	}
 	if len(destinations) == 0 {
-		return true, nil
+		return true, nil, nil
 	}
-	if isDirect && handle.file.ReadDirect(destinations, fileOffset) {
-		return false, nil
+	if isDirect {
+		if fill := handle.file.ReadDirect(destinations, fileOffset); fill != nil {
+			return false, fill, nil
+		}
 	}
 	if err := handle.file.ReadVectorAt(destinations, fileOffset); err != nil {
-		return false, s.recordHandleDamage(handle, fmt.Errorf("read %d blocks at offset %d: %w", len(destinations), fileOffset, err))
+		return false, nil, s.recordHandleDamage(handle, fmt.Errorf("read %d blocks at offset %d: %w", len(destinations), fileOffset, err))
 	}
-	return false, nil
+	return false, nil, nil
 }
 
 func (s *Store) recordHandleDamage(damaged *handle, cause error) error {

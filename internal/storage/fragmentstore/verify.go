@@ -159,7 +159,8 @@ func (v *verifier) readFromDisk(length int) (chunk *buffer.Buffer, isCached bool
 
 // readUncached reads from the device, also on a file system without direct reads.
 func readUncached(file File, destinations [][]byte, offset int64) error {
-	if file.ReadDirect(destinations, offset) {
+	if fill := file.ReadDirect(destinations, offset); fill != nil {
+		fill()
 		return nil
 	}
 	file.Evict(0, 0)                                   // A range would leave the pages that it covers in part.

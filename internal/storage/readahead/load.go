@@ -16,9 +16,11 @@ type load struct {
 	blocks     []*block
 	waiters    []*Request
 	hasStarted bool
-	// buffers[i] is the content of blocks[i]. It and err belong to the operation until it completes.
-	buffers []*buffer.Buffer
-	err     error
+	// buffers[i] is the content of blocks[i]. It and the following fields belong to the operation until it completes.
+	buffers      []*buffer.Buffer
+	destinations [][]byte
+	fill         func()
+	err          error
 }
 
 // loadBlocks returns the blocks of a new window, which a new or an extended load will read.
@@ -86,20 +88,41 @@ func (l *load) reserveBlocks() (count int) {
 
 func (l *load) Execute() {
 	l.buffers = make([]*buffer.Buffer, l.reserveBlocks())
-	destinations := make([][]byte, len(l.buffers))
+	l.destinations = make([][]byte, len(l.buffers))
 	l.source.Length = 0
 	for index := range l.buffers {
 		l.buffers[index] = buffer.Get(l.blocks[index].length)
-		destinations[index] = l.buffers[index].Bytes()
+		l.destinations[index] = l.buffers[index].Bytes()
 		l.source.Length += l.blocks[index].length
 	}
-	l.operation.Access, l.err = l.reader.config.ReadBlocks(l.source, destinations)
-	if l.err == nil && l.operation.Class == diskqueue.Foreground {
-		l.reader.Cache.Offer(l.source.Key, l.source.Offset, destinations...)
+	if l.operation.Access, l.fill, l.err = l.reader.config.ReadBlocks(l.source, l.destinations); l.err == nil && l.fill == nil {
+		l.offerToCaches()
+	}
+}
+
+func (l *load) offerToCaches() {
+	if l.reader.config.OnLoad != nil {
+		l.reader.config.OnLoad(l.source, l.destinations)
+	}
+	if l.operation.Class == diskqueue.Foreground {
+		l.reader.Cache.Offer(l.source.Key, l.source.Offset, l.destinations...)
 	}
 }
 
 func (l *load) Complete() {
+	if l.fill == nil {
+		l.answerWaiters()
+		return
+	}
+	// The copies of a window take about a tenth of its time on a hard disk, which need not wait for them.
+	go func() {
+		l.fill()
+		l.offerToCaches()
+		l.answerWaiters()
+	}()
+}
+
+func (l *load) answerWaiters() {
 	waiters, results := l.storeBlocks()
 	for index, waiter := range waiters {
 		waiter.Complete(results[index], l.err)

@@ -23,7 +23,10 @@ type Config struct {
 	Queue         *diskqueue.Queue
 	Now           func() time.Time
 	// ReadBlocks fills destinations with the consecutive blocks of a range. It runs in the disk queue.
-	ReadBlocks func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, error)
+	// It may leave work that needs no disk to fill, which then runs beside the disk's next operation.
+	ReadBlocks func(blocks fragmentstore.Range, destinations [][]byte) (access diskqueue.Access, fill func(), err error)
+	// OnLoad, unless nil, sees the blocks of each successful read.
+	OnLoad func(blocks fragmentstore.Range, content [][]byte)
 }
 
 // Request is the read of one block.

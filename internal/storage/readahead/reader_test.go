@@ -37,12 +37,12 @@ func newFixture(t *testing.T, capacityBlocks int) *fixture {
 	f := &fixture{t: t, now: time.Unix(1000, 0), pending: map[*Request]bool{}}
 	f.Reader = New(Config{
 		CapacityBytes: int64(capacityBlocks * blockBytes), Queue: diskqueue.NewSimulated(f, rand.New(rand.NewPCG(1, 1))), Now: f.Now,
-		ReadBlocks: func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, error) {
+		ReadBlocks: func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, func(), error) {
 			f.operationSizes = append(f.operationSizes, len(destinations))
 			for index, destination := range destinations {
 				destination[0] = byte(int(blocks.Offset)/blockBytes + index)
 			}
-			return diskqueue.Access{Bytes: blocks.Length}, f.readErr
+			return diskqueue.Access{Bytes: blocks.Length}, nil, f.readErr
 		},
 	})
 	return f

@@ -48,8 +48,8 @@ func (s *simulation) newServer(injection api.Injection) *server {
 	}
 	created.windows = readahead.New(readahead.Config{
 		CapacityBytes: memoryBytes, Queue: created.queue, Now: s.Now,
-		ReadBlocks: func(blocks fragmentstore.Range, _ [][]byte) (diskqueue.Access, error) {
-			return diskqueue.Access{Bytes: blocks.Length}, nil
+		ReadBlocks: func(blocks fragmentstore.Range, _ [][]byte) (diskqueue.Access, func(), error) {
+			return diskqueue.Access{Bytes: blocks.Length}, nil, nil
 		},
 	})
 	// These stand for the uploads, from which a server first fits its model.

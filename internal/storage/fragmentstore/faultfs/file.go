@@ -74,4 +74,4 @@ func (f *file) ReadVectorAt(destinations [][]byte, offset int64) error {
 	return nil
 }
 
-func (*file) ReadDirect([][]byte, int64) bool { return false }
+func (*file) ReadDirect([][]byte, int64) (fill func()) { return nil }
