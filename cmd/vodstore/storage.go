@@ -30,7 +30,7 @@ func (c *storageCommand) Run(ctx context.Context) error {
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
 		runtime.MemProfileRate = 0
 	}
-	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20, GarbagePercent: 25})
+	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20, GarbagePercent: 25, MaxBufferGarbageBytes: 256 << 20})
 	return storage.Run(ctx, c.Config)
 }
 

@@ -33,6 +33,9 @@ type Config struct {
 	MinGarbageBytes uint64
 	// GarbagePercent of the bytes that a collection scans may accumulate, if that is more.
 	GarbagePercent uint64
+	// MaxBufferGarbageBytes may accumulate too, up to a sixteenth of the live heap. A cache of video bytes that is
+	// small beside its turnover would otherwise cause a collection for nearly every disk operation.
+	MaxBufferGarbageBytes uint64
 	// TargetBytes, unless 0, is a soft memory limit. It yields when the live data needs more, so it
 	// never makes the collector run continuously.
 	TargetBytes uint64

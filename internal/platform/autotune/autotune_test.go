@@ -41,3 +41,12 @@ func TestRuntimeHasHeapMetrics(t *testing.T) {
 		assert.Equal(t, metrics.KindUint64, sample.Value.Kind(), sample.Name)
 	}
 }
+
+func TestGarbageGrowsWithTheBuffers(t *testing.T) {
+	config := Config{MinGarbageBytes: 8 << 20, GarbagePercent: 25, MaxBufferGarbageBytes: 256 << 20}
+	for liveBytes, expected := range map[uint64]uint64{20 << 20: 8 << 20, 1 << 30: 64 << 20, 24 << 30: 256 << 20} {
+		if actual := config.computeGarbageBytes(liveBytes, 10<<20); actual != expected {
+			t.Errorf("live_bytes=%d allow %d bytes of garbage, expected %d", liveBytes, actual, expected)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// maxGCPercent bounds the growth of a small heap.
 	maxGCPercent = 400
+	// bufferGarbageDivisor applies to Config.MaxBufferGarbageBytes.
+	bufferGarbageDivisor = 16
 	// A process returns its free memory after settlingTime below idleCores.
 	idleCores    = 0.1
 	settlingTime = 3 * time.Second
@@ -61,7 +63,7 @@ func (c *heapController) update(usedCores float64) {
 	}
 	metrics.Read(c.samples)
 	live, stacks := c.getSample(liveHeap), c.getSample(scannedStacks)
-	garbageBytes := max(c.MinGarbageBytes, (min(c.getSample(scannedHeap), live)+stacks)*c.GarbagePercent/100)
+	garbageBytes := c.computeGarbageBytes(live, min(c.getSample(scannedHeap), live)+stacks)
 	// Both settings stop the world, so small changes are not worth it.
 	if percent := computeGCPercent(live+stacks, garbageBytes); 4*percent < 3*c.percent || 3*percent > 4*c.percent {
 		c.percent = percent
@@ -80,6 +82,11 @@ func (c *heapController) update(usedCores float64) {
 		runtime.GC() // sync.Pool keeps its content for one more collection.
 		debug.FreeOSMemory()
 	}
+}
+
+// computeGarbageBytes returns how much may accumulate between collections.
+func (c *Config) computeGarbageBytes(liveBytes, scannedBytes uint64) uint64 {
+	return max(c.MinGarbageBytes, scannedBytes*c.GarbagePercent/100, min(liveBytes/bufferGarbageDivisor, c.MaxBufferGarbageBytes))
 }
 
 func computeGCPercent(liveBytes, garbageBytes uint64) int {
