@@ -129,6 +129,6 @@ func (p *planningLoop) applyProposal(ctx context.Context, proposal planner.Propo
 	case planner.AddExtra:
 		return p.mover.CreateCopy(ctx, job)
 	}
-	job.Purpose, job.IsPreferred = mover.PurposeOptimizer, proposal.UsesSpareTime
+	job.Purpose = mover.PurposeOptimizer
 	return p.repairer.MoveHome(ctx, job)
 }

@@ -22,9 +22,6 @@ const (
 	// serversPerMove is the number of servers for each concurrent move.
 	serversPerMove = 4
 	maxMoveTrials  = 512
-	// A target below spareMoveFraction of a video's level, as after an expansion, also gets moves that use only
-	// spare disk time. They need no budget. A disk takes part in at most movesPerDisk at a time.
-	spareMoveFraction = 0.5
 )
 
 // moveSearch chooses the moves of one step.
@@ -33,45 +30,25 @@ type moveSearch struct {
 	balance *optimizer.Balance
 	// utilizations is the higher of the current and the average utilization of each server.
 	utilizations []float64
-	// targets holds the servers that can receive another move, the least utilized first.
+	// targets holds the servers without a pending move, the least utilized first.
 	targets []video.NodeID
-	// sourceCounts and targetCounts hold the pending moves of each server.
-	sourceCounts, targetCounts map[video.NodeID]int
-}
-
-const movesPerDisk = 2
-
-func (s *moveSearch) countMove(move Proposal) {
-	s.sourceCounts[move.Placement.Homes[move.Copy.Fragment].Node]++
-	s.targetCounts[move.Copy.Node]++
-}
-
-func (s *moveSearch) getMoveLimit(node video.NodeID) int {
-	return movesPerDisk * max(s.fleet.nodes[node].Status.DiskCount, 1)
-}
-
-func (s *moveSearch) isFullTarget(node video.NodeID) bool {
-	return s.targetCounts[node] >= s.getMoveLimit(node)
 }
 
 // proposeMoves moves fragments of videos that are confined to busy servers onto idle ones, in the
 // order of gain per byte. The gain is the decrease of sum(load^2/capacity).
 func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 	search := moveSearch{Planner: p, balance: balance, utilizations: make([]float64, len(p.fleet.nodes))}
-	search.sourceCounts, search.targetCounts = map[video.NodeID]int{}, map[video.NodeID]int{}
-	slots := max(p.fleet.upCount/serversPerMove, 1)
+	slots, busyTargets := max(p.fleet.upCount/serversPerMove, 1), map[video.NodeID]bool{}
 	for proposal := range p.pending.all {
-		if proposal.Kind != MoveHome {
-			continue
-		}
-		if search.countMove(proposal); !proposal.UsesSpareTime {
+		if proposal.Kind == MoveHome {
+			busyTargets[proposal.Copy.Node] = true
 			slots--
 		}
 	}
 	for index, average := range p.fleet.utilizations {
 		node := video.NodeID(index)
 		search.utilizations[node] = max(average, balance.GetUtilization(node))
-		if !search.isFullTarget(node) && p.canReceive(node, 0) {
+		if !busyTargets[node] && p.canReceive(node, 0) {
 			search.targets = append(search.targets, node)
 		}
 	}
@@ -79,29 +56,23 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 
 	var proposals []Proposal
 	for _, flowIndex := range search.rankFlows() {
-		usesSpareTime := slots <= 0 || p.copyCredit <= 0
-		if usesSpareTime && p.videos.reads.areReplicasDominant() {
+		if slots <= 0 || p.copyCredit <= 0 {
 			break
 		}
 		state := p.videos.states[balance.Flows[flowIndex].Owner]
 		if len(p.pending.byVersion[state.reference.Version]) > 0 {
 			continue
 		}
-		target, found := search.findMove(flowIndex, state, usesSpareTime)
+		target, found := search.findMove(flowIndex, state)
 		if !found {
 			continue
 		}
 		history := state.getHistory()
 		history.movedAt[target.Fragment], history.vacated[target.Fragment] = p.now, state.placement.Homes[target.Fragment].Node
-		move := Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback && !usesSpareTime, UsesSpareTime: usesSpareTime}
-		if search.countMove(move); search.isFullTarget(target.Node) {
-			search.targets = slices.DeleteFunc(search.targets, func(node video.NodeID) bool { return node == target.Node })
-		}
-		if !usesSpareTime {
-			p.copyCredit -= state.countCopyOperations(video.ObjectRange{})
-			slots--
-		}
-		proposals = append(proposals, move)
+		search.targets = slices.DeleteFunc(search.targets, func(node video.NodeID) bool { return node == target.Node })
+		p.copyCredit -= state.countCopyOperations(video.ObjectRange{})
+		slots--
+		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback})
 	}
 	p.pending.add(proposals...)
 	return proposals
@@ -140,13 +111,9 @@ func (s *moveSearch) rankFlows() []int {
 }
 
 // findMove returns the best new home for the least read fragment of a video.
-func (s *moveSearch) findMove(flowIndex int, state *videoState, usesSpareTime bool) (target video.Copy, found bool) {
+func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Copy, found bool) {
 	flow, reads := &s.balance.Flows[flowIndex], s.balance.GetReads(flowIndex)
 	history := cmp.Or(state.history, &videoHistory{})
-	level, rate, minimumGap := s.getLevel(flowIndex), getLastingRate(state), minimumMoveGap
-	if usesSpareTime {
-		minimumGap = 1 - spareMoveFraction
-	}
 	fragment, zoneCounts := -1, map[string]int{}
 	for candidate, node := range flow.Homes {
 		if !s.fleet.nodes[node].Up {
@@ -156,14 +123,12 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState, usesSpareTime bo
 		if s.now.Sub(history.movedAt[candidate]) < moveCooldown {
 			continue
 		}
-		if usesSpareTime && (s.sourceCounts[node] >= s.getMoveLimit(node) || s.utilizations[node] < (1-minimumMoveGap)*level) {
-			continue
-		}
 		if fragment < 0 || cmp.Or(cmp.Compare(reads[candidate], reads[fragment]),
 			cmp.Compare(s.fleet.capacities[node], s.fleet.capacities[flow.Homes[fragment]])) < 0 {
 			fragment = candidate
 		}
 	}
+	level, rate := s.getLevel(flowIndex), getLastingRate(state)
 	if fragment < 0 || level < minimumMoveUtilization {
 		return target, false
 	}
@@ -175,11 +140,8 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState, usesSpareTime bo
 	bestGain := state.countCopyOperations(video.ObjectRange{}) / paybackSeconds
 	for _, node := range s.targets {
 		gap := level - s.utilizations[node]
-		if gap < minimumGap*level {
+		if gap < minimumMoveGap*level {
 			break
-		}
-		if !usesSpareTime && s.targetCounts[node] > 0 {
-			continue
 		}
 		zone := s.fleet.nodes[node].Node.Zone
 		if slices.Contains(flow.Homes[:], node) || slices.Contains(history.vacated[:], node) ||

@@ -97,7 +97,7 @@ func (p *Planner) Step(input Input) Output {
 	p.addCopyCredit(sum(balance.Loads), elapsed)
 	output.Proposals = p.proposeExtraCopies()
 	// Where read replicas serve most misses, moving them relieves the same disks for less.
-	yieldsToReplicas := input.AreReplicasMoving && p.videos.reads.areReplicasDominant()
+	yieldsToReplicas := input.AreReplicasMoving && p.videos.reads.countCopiesPerMiss() < video.DataFragments/2
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
 	if p.policy.Moves && !yieldsToReplicas && p.now.Sub(p.urgentCopyProposedAt) > retention {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)

@@ -54,11 +54,6 @@ func (r *readProfile) countCopiesPerMiss() float64 {
 	return video.DataFragments - (video.DataFragments-1)*min(1, float64(r.DiskReplicas.Misses/(r.delivered.Misses+1)))
 }
 
-// areReplicasDominant reports whether read replicas serve most misses.
-func (r *readProfile) areReplicasDominant() bool {
-	return r.countCopiesPerMiss() < video.DataFragments/2
-}
-
 // computeFlashHitRatio returns that of flash and assigned memory among the reads that miss the other caches, once
 // viewers have dispersed. Those tiers prefer the beginnings of videos, whose reads end after a surge. Steady arrivals
 // give the first eighth of the videos up to maxEarlyRatio of the reads of the rest. The more it has beyond that, the less it counts.

@@ -114,8 +114,6 @@ type Proposal struct {
 	Placement *video.Placement
 	Copy      video.Copy // a new copy has its ID assigned
 	Urgent    bool       // for control.PullRequest
-	// UsesSpareTime marks a move beyond the I/O budget. It takes only the disk time that playback leaves, before other copies do.
-	UsesSpareTime bool
 }
 
 // Apply returns the placement that results from the proposal. Simulations use it in place of the

@@ -49,8 +49,6 @@ type Repairer struct {
 	displacedCount   atomic.Int64 // an upper bound of the displaced homes
 	runningMoveCount atomic.Int64 // the running tasks with a move for rebalancing
 	isScanRequested  atomic.Bool
-	// preferredMoveCount is the running calls of MoveHome with mover.Job.IsPreferred.
-	preferredMoveCount atomic.Int64
 	// countedConditions is the result of getConditions under which missingFragments was last complete.
 	countedConditions atomic.Value
 	// isUndrained has each node that was registered in this term.
@@ -109,10 +107,6 @@ func (r *Repairer) MoveHome(ctx context.Context, job mover.Job) error {
 		return fmt.Errorf("%w: version %s has generation %d, expected %d", catalog.ErrEditConflict, current.Version, current.Generation, proposed.Generation)
 	}
 	job.Placement = current
-	if job.IsPreferred {
-		r.preferredMoveCount.Add(1)
-		defer r.preferredMoveCount.Add(-1)
-	}
 	return r.config.Mover.CreateCopy(ctx, job)
 }
 

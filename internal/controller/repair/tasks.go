@@ -18,8 +18,7 @@ func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
 	limit := limiter.update(r.config.Fleet.GetView(), 0)
 	for ctx.Err() == nil {
 		next := r.queue.pop(func(level priority) bool {
-			// Moves of replicas and of watched videos give new servers their load much sooner.
-			if level == priorityRebalance && (r.config.Mover.IsExpanding() || r.preferredMoveCount.Load() > 0) {
+			if level == priorityRebalance && r.config.Mover.IsExpanding() { // Moves of replicas give new servers their load much sooner.
 				return classes.countTasksFrom(classRebalance) < max(1, limit/16)
 			}
 			return classes.countTasksFrom(level.getClass()) < limit
