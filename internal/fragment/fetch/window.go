@@ -163,6 +163,7 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 	}
 	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative, Jitter: 2*o.selector.Random.Float64() - 1}
 	run.IsReplica, run.Switches, run.MaxLength = isReplica(selected), o.sequence.Switches, o.sequence.MaxLength
+	run.IsCopy = o.priority.Background && !o.priority.Download
 	return selection.PlanWindow(selected, run)
 }
 

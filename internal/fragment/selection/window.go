@@ -19,6 +19,9 @@ const (
 const (
 	// The transfer of a window takes at most this many positioning times.
 	maxTransferFactor, replicaTransferFactor, tentativeTransferFactor = 3, 6, 0.15
+	// A copy reads fragments in windows as long as a replica's, unless their transfer exceeds maxCopyTransferTime.
+	// It holds them for seconds instead of a minute, so they may be copyMemoryFactor times as large as a viewer's.
+	maxCopyTransferTime, copyMemoryFactor = 100 * time.Millisecond, 4
 	// unmeasuredBlocksPerPositioning applies until a disk has had operations of different sizes.
 	unmeasuredBlocksPerPositioning = 5.0
 	// maxJitter keeps viewers who have started together from ending their windows together.
@@ -134,6 +137,8 @@ type Run struct {
 	Offsets []int64
 	// IsReplica means that the blocks are read from a read replica instead.
 	IsReplica bool
+	// IsCopy means that the reader takes all blocks, without a pause.
+	IsCopy bool
 	// IsTentative means that the reader often changes to another run after a few blocks.
 	IsTentative bool
 	// Switches tells more exactly when it does, unless it is zero.
@@ -202,6 +207,9 @@ func ComputeWindowLength(disk BlockReport, run Run) int {
 	sampled := min(remaining, 16)
 	blockBytes := float64(run.sumBytes(sampled)) / float64(sampled)
 	length := disk.SizeFactor / math.Sqrt(blockBytes)
+	if run.IsCopy {
+		length, disk.LeaveProbability, run.Jitter = copyMemoryFactor*length, 0, 0
+	}
 	if run.Switches != (SwitchForecast{}) && disk.SecondsPerByte > 0 {
 		run.IsTentative = false
 		maxLength := min(length*(1+run.Jitter*maxJitter), getTransferLimit(disk, run, blockBytes), MaxWindowBlocks)
@@ -228,7 +236,7 @@ func getTransferLimit(disk BlockReport, run Run, blockBytes float64) float64 {
 	switch {
 	case run.IsTentative:
 		return 2 + tentativeTransferFactor*blocksPerPositioning
-	case run.IsReplica:
+	case run.IsReplica, run.IsCopy && replicaTransferFactor*disk.Positioning <= maxCopyTransferTime:
 		return 1 + replicaTransferFactor*blocksPerPositioning
 	}
 	return 1 + maxTransferFactor*blocksPerPositioning

@@ -46,6 +46,27 @@ func TestWindowLengthFollowsItsInputsAtAnyScale(t *testing.T) {
 	}
 }
 
+func TestCopyReadsLongerWindowsThanAViewer(t *testing.T) {
+	const blockBytes = 312_500
+	for name, test := range map[string]struct {
+		positioning   time.Duration
+		allowedBlocks float64
+		expected      int
+	}{
+		"transfer time": {14 * time.Millisecond, 100, 53},
+		"memory":        {14 * time.Millisecond, 10, 40},
+		"slow disk":     {32 * time.Millisecond, 100, 63},
+	} {
+		disk := BlockReport{
+			Positioning: test.positioning, SecondsPerByte: 0.0016 / blockBytes,
+			WindowLimits: WindowLimits{SizeFactor: test.allowedBlocks * math.Sqrt(blockBytes), LeaveProbability: 0.2},
+		}
+		run := newRun(1000, blockBytes)
+		run.IsCopy, run.Jitter = true, 1
+		require.Equal(t, test.expected, ComputeWindowLength(disk, run), name)
+	}
+}
+
 func TestReportedSelectionPrefersMemoryAndThenShortQueues(t *testing.T) {
 	selector := Selector{Policy: policy.Policy{Feedback: true}, Random: rand.New(rand.NewPCG(1, 1))}
 	var candidates []Candidate
