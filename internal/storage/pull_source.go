@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"sync"
 
@@ -59,7 +60,9 @@ func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout,
 	batch := &objectBatch{server: s, placement: placement, layout: layout}
 	source.readBlock = func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error) {
 		objectIndex := objectIndexes[blockIndex]
-		if source.readsBatches || s.peers.UsesWindows(placement) {
+		usesWindows := s.peers.UsesWindows(placement)
+		// A window of another replica takes one disk operation or none, and a batch takes 8.
+		if usesWindows && !hasReplica(placement, objectIndex) || !usesWindows && source.readsBatches {
 			if object := batch.takeObject(ctx, objectIndex, target.GetRangeEnd(objectIndex), priority); object != nil {
 				return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object), nil
 			}
@@ -73,6 +76,10 @@ func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout,
 		return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object.Bytes()), nil
 	}
 	return source, nil
+}
+
+func hasReplica(placement *video.Placement, objectIndex int) bool {
+	return slices.ContainsFunc(placement.Extras, func(extra video.Copy) bool { return extra.IsReplica() && extra.Contains(objectIndex) })
 }
 
 // A batch has minBatchLength objects or more, and at most maxBatchBytes of each fragment.

@@ -68,6 +68,16 @@ func TestReadReplica(t *testing.T) {
 		require.Empty(t, result.Problem)
 		require.Less(t, playReplica(t, holder, replica), fragmentOperationCount/4, "only a late report causes a read of fragments")
 	})
+	t.Run("supplies another replica of its small objects", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "source", 1<<20)
+		pulls := &pullCluster{homes: append([]*testNode{holder}, c.nodes...), target: c.nodes[0], clip: c.film}
+		// A late report causes a read of fragments, so the pull may have to be repeated.
+		for deadline := time.Now().Add(testTimeout); holder.fragmentReads.Load() == 0; {
+			require.True(t, time.Now().Before(deadline), "the replica was not read")
+			replica.Node, replica.ID = pulls.target.store.GetNodeID(), video.NewCopyID()
+			require.NoError(t, pulls.pullCopy(t.Context(), replica, false))
+		}
+	})
 	t.Run("is read from flash once assigned", func(t *testing.T) {
 		holder, replica := c.addReplica(t, "flash", 0)
 		require.Eventually(t, func() bool { return holder.getStatus(t).FlashBytes > 0 }, testTimeout, pollInterval)
