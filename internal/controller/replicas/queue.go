@@ -197,8 +197,7 @@ func (q *taskQueue) replaceMoves(moves []move) {
 	q.update(func() { q.moves = moves })
 }
 
-// startMove returns the first move that can start. The caller must call finishMove. A disk is the source of one
-// move at a time, which takes all of its idle time: with more, none would finish before the others.
+// startMove returns the first move that can start. The caller must call finishMove.
 func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -206,7 +205,7 @@ func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, 
 		return move{}, false
 	}
 	index := slices.IndexFunc(q.moves[:min(len(q.moves), moveLookahead)], func(candidate move) bool {
-		return (hasAllowance || candidate.isExpansion) && q.sourceCounts[candidate.stored.Node] < countDisks(view.Get(candidate.stored.Node)) &&
+		return (hasAllowance || candidate.isExpansion) && q.sourceCounts[candidate.stored.Node] < candidate.getLimitPerDisk()*countDisks(view.Get(candidate.stored.Node)) &&
 			q.targetCounts[candidate.target] < maxPullsPerNode && !q.isRunning(candidate.reference)
 	})
 	if index < 0 {
@@ -219,6 +218,16 @@ func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, 
 	q.targetCounts[next.target]++
 	q.runningMoveCount++
 	return next, true
+}
+
+// getLimitPerDisk returns the number of moves that one disk may supply at a time. A move waits between its reads for
+// its manifest and for the catalog, so it takes several to use all idle time. The disk serves the oldest first.
+func (m move) getLimitPerDisk() int {
+	const expansionsPerDisk = 4
+	if m.isExpansion {
+		return expansionsPerDisk
+	}
+	return 1
 }
 
 func (q *taskQueue) finishMove(finished move) {

@@ -112,10 +112,10 @@ func TestTaskYieldsToABetterOneAndContinuesLater(t *testing.T) {
 	}
 }
 
-func TestEachSourceRunsOneMoveAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
+func TestSourcesLimitTheirMovesAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
 	queue, view := newTaskQueue(), newView(20)
 	var moves []move
-	for index, source := range []video.NodeID{1, 1, 2, 3, 4, 5, 6, 7, 8} {
+	for index, source := range []video.NodeID{1, 1, 1, 1, 1, 2, 2, 3, 4, 5} {
 		moves = append(moves, move{video.Reference{ID: formatVideoID(index)}, video.Copy{Node: source}, 20, source != 2})
 	}
 	queue.replaceMoves(slices.Clone(moves))
@@ -125,9 +125,10 @@ func TestEachSourceRunsOneMoveAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
 		}
 		return started
 	}
-	require.Equal(t, slices.Concat(moves[:1], moves[3:3+maxPullsPerNode-1]), startMoves(false))
+	require.Equal(t, slices.Concat(moves[:4], moves[7:7+maxPullsPerNode-4]), startMoves(false))
 	queue.finishMove(moves[0])
-	require.Equal(t, moves[1:2], startMoves(false))
-	queue.finishMove(moves[3])
-	require.Equal(t, moves[2:3], startMoves(true))
+	require.Equal(t, moves[4:5], startMoves(false))
+	queue.finishMove(moves[7])
+	queue.finishMove(moves[8])
+	require.Equal(t, []move{moves[5], moves[9]}, startMoves(true))
 }
