@@ -181,7 +181,7 @@ type placementObserver struct {
 }
 
 func (o placementObserver) SetPlacement(placement *video.Placement) {
-	o.leader.planning.planner.SetPlacement(mover.KeepCrowdCopies(placement))
+	o.leader.planning.planner.SetPlacement(mover.OmitDisplacedHomes(placement))
 }
 
 func (o placementObserver) ForgetVersion(version video.Version) {

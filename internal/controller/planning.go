@@ -101,8 +101,9 @@ func (p *planningLoop) run(ctx context.Context) {
 		p.peers.collectReports(ctx, listUnreachableNodes(p.fleet.GetView()))
 		view := p.fleet.GetView()
 		input := p.takeInput(view)
-		input.AreReplicasMoving = p.mover.IsExpanding()
 		input.UsefulCopyFraction = p.replicas.MeasureUsefulFraction(p.planner.GetStatistics().PaybackSeconds)
+		repairs, _ := p.mover.GetProgress(p.repairer.CountPendingCopies())
+		input.AreReplicasMoving, input.AreRepairsPending = p.mover.IsExpanding(), repairs.Pending+repairs.Running > 0
 		p.peers.publishStep(input)
 		output := p.planner.Step(input)
 		p.planSeconds.Observe(time.Since(input.Now).Seconds())

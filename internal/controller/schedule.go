@@ -15,7 +15,7 @@ func (l *leader) serveSchedule(ctx context.Context, request *control.VideoReques
 	if err != nil {
 		return nil, err
 	}
-	view, report := l.fleet.GetView(), l.planning.planner.DescribeVideo(mover.KeepCrowdCopies(placement))
+	view, report := l.fleet.GetView(), l.planning.planner.DescribeVideo(mover.OmitDisplacedHomes(placement))
 	schedule := &api.Schedule{VideoID: placement.ID, Version: placement.GetPublicVersion().String(), ReadsPerSecond: report.ReadRate}
 	for index, described := range report.Copies {
 		schedule.Copies = append(schedule.Copies, api.ScheduledCopy{

@@ -108,7 +108,7 @@ func (s *shadowPlanner) newBatchLoader(target *planner.Planner) func(context.Con
 			if placement == nil {
 				target.Forget(references[index].Version)
 			} else {
-				target.SetPlacement(mover.KeepCrowdCopies(placement))
+				target.SetPlacement(mover.OmitDisplacedHomes(placement))
 			}
 		})
 		loop.LogFailure(ctx, s.logger, "loading placements", err)

@@ -18,13 +18,12 @@ func IsDisplacedHome(extra video.Copy) bool { return extra.Range.IsWhole() }
 // IsCrowdCopy reports whether an extra copy is one of the planner's: a range of one fragment.
 func IsCrowdCopy(extra video.Copy) bool { return !IsDisplacedHome(extra) && !extra.IsReplica() }
 
-// KeepCrowdCopies returns placement without its displaced homes and read replicas.
-func KeepCrowdCopies(placement *video.Placement) *video.Placement {
-	isOmitted := func(extra video.Copy) bool { return !IsCrowdCopy(extra) }
-	if !slices.ContainsFunc(placement.Extras, isOmitted) {
+// OmitDisplacedHomes returns placement without them.
+func OmitDisplacedHomes(placement *video.Placement) *video.Placement {
+	if !slices.ContainsFunc(placement.Extras, IsDisplacedHome) {
 		return placement
 	}
-	return &video.Placement{Record: placement.Record, Extras: slices.DeleteFunc(slices.Clone(placement.Extras), isOmitted)}
+	return &video.Placement{Record: placement.Record, Extras: slices.DeleteFunc(slices.Clone(placement.Extras), IsDisplacedHome), Runs: placement.Runs}
 }
 
 // RestoreHome verifies every block of a displaced home, and then retires its replacement in its favour.

@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/sovira/vodstore/internal/format/video"
+import (
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+)
 
 const (
 	// Copies may use a third of the spare operations, within these fractions of the fleet's, saved up
@@ -14,6 +17,21 @@ func (p *Planner) addCopyCredit(load, elapsed float64) {
 	capacity := p.fleet.totalCapacity
 	budget := min(max((capacity-load)/3, minCopyBudget*capacity), maxCopyBudget*capacity)
 	p.copyCredit = min(p.copyCredit+budget*elapsed, budget*copyBurstSeconds)
+}
+
+// countSpareMoves returns the concurrent moves whose reads fit into the time that playback and uploads
+// leave on the busy servers. Each takes model.ExpeditedShare of its source's disk.
+func (p *Planner) countSpareMoves() int {
+	if p.isCongested() {
+		return 0
+	}
+	var spareDisks float64
+	for node, capacity := range p.fleet.capacities {
+		if status := &p.fleet.nodes[node].Status; capacity > 0 && p.fleet.utilizations[node] >= minimumMoveUtilization {
+			spareDisks += (utilizationLimit - status.Utilization - status.UploadRate/capacity) * float64(max(status.DiskCount, 1))
+		}
+	}
+	return int(max(0, spareDisks) / model.ExpeditedShare)
 }
 
 // countCopyOperations returns the disk time, in mean operations, of copying a range and reading the

@@ -22,6 +22,9 @@ const (
 	// serversPerMove is the number of servers for each concurrent move.
 	serversPerMove = 4
 	maxMoveTrials  = 512
+	// A target that is less utilized by minimumExpansionGap, as after an expansion, gets further moves
+	// within the spare time of the busy servers (journal/doubled-fleet.md).
+	minimumExpansionGap = 0.5
 )
 
 // moveSearch chooses the moves of one step.
@@ -32,17 +35,20 @@ type moveSearch struct {
 	utilizations []float64
 	// targets holds the servers without a pending move, the least utilized first.
 	targets []video.NodeID
+	// isSource marks the servers from which a pending move reads.
+	isSource map[video.NodeID]bool
 }
 
 // proposeMoves moves fragments of videos that are confined to busy servers onto idle ones, in the
-// order of gain per byte. The gain is the decrease of sum(load^2/capacity).
-func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
-	search := moveSearch{Planner: p, balance: balance, utilizations: make([]float64, len(p.fleet.nodes))}
+// order of gain per byte. The gain is the decrease of sum(load^2/capacity). Moves to nearly idle
+// servers may exceed the budget while fewer than spareSlots moves are pending.
+func (p *Planner) proposeMoves(balance *optimizer.Balance, spareSlots int) []Proposal {
+	search := moveSearch{Planner: p, balance: balance, utilizations: make([]float64, len(p.fleet.nodes)), isSource: map[video.NodeID]bool{}}
 	slots, busyTargets := max(p.fleet.upCount/serversPerMove, 1), map[video.NodeID]bool{}
 	for proposal := range p.pending.all {
 		if proposal.Kind == MoveHome {
-			busyTargets[proposal.Copy.Node] = true
-			slots--
+			busyTargets[proposal.Copy.Node], search.isSource[proposal.Placement.GetHome(proposal.Copy).Node] = true, true
+			slots, spareSlots = slots-1, spareSlots-1
 		}
 	}
 	for index, average := range p.fleet.utilizations {
@@ -56,30 +62,35 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 
 	var proposals []Proposal
 	for _, flowIndex := range search.rankFlows() {
-		if slots <= 0 || p.copyCredit <= 0 {
+		exceedsBudget := slots <= 0 || p.copyCredit <= 0
+		if exceedsBudget && spareSlots <= 0 {
 			break
 		}
 		state := p.videos.states[balance.Flows[flowIndex].Owner]
 		if len(p.pending.byVersion[state.reference.Version]) > 0 {
 			continue
 		}
-		target, found := search.findMove(flowIndex, state)
+		target, found := search.findMove(flowIndex, state, exceedsBudget)
 		if !found {
 			continue
 		}
-		history := state.getHistory()
-		history.movedAt[target.Fragment], history.vacated[target.Fragment] = p.now, state.placement.Homes[target.Fragment].Node
+		history, source := state.getHistory(), state.placement.GetHome(target).Node
+		history.movedAt[target.Fragment], history.vacated[target.Fragment], search.isSource[source] = p.now, source, true
 		search.targets = slices.DeleteFunc(search.targets, func(node video.NodeID) bool { return node == target.Node })
-		p.copyCredit -= state.countCopyOperations(video.ObjectRange{})
-		slots--
+		if slots, spareSlots = slots-1, spareSlots-1; !exceedsBudget {
+			p.copyCredit -= state.countCopyOperations(video.ObjectRange{})
+		}
 		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback})
 	}
 	p.pending.add(proposals...)
 	return proposals
 }
 
-// getLastingRate returns the part of a video's rate that is not a short-lived drift.
-func getLastingRate(state *videoState) float64 { return min(state.present.load, state.slowRate) }
+// getLastingRate returns the part of a video's rate that fragments serve, and that is not a short-lived drift.
+// Read replicas hold the most read bytes, so the rate falls faster than the share of the others.
+func getLastingRate(state *videoState) float64 {
+	return min(state.present.load, state.slowRate) * (1 - state.replicatedShare) * (1 - state.replicatedShare)
+}
 
 // getLevel returns the utilization at which a flow's last fragment is read, now and on average.
 func (s *moveSearch) getLevel(flowIndex int) float64 {
@@ -111,16 +122,20 @@ func (s *moveSearch) rankFlows() []int {
 }
 
 // findMove returns the best new home for the least read fragment of a video.
-func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Copy, found bool) {
+func (s *moveSearch) findMove(flowIndex int, state *videoState, exceedsBudget bool) (target video.Copy, found bool) {
 	flow, reads := &s.balance.Flows[flowIndex], s.balance.GetReads(flowIndex)
 	history := cmp.Or(state.history, &videoHistory{})
+	level, rate, minimumGap := s.getLevel(flowIndex), getLastingRate(state), minimumMoveGap
+	if exceedsBudget {
+		minimumGap = minimumExpansionGap
+	}
 	fragment, zoneCounts := -1, map[string]int{}
 	for candidate, node := range flow.Homes {
 		if !s.fleet.nodes[node].Up {
 			return target, false // A pause is temporary, and a loss is for repair to handle.
 		}
 		zoneCounts[s.fleet.nodes[node].Node.Zone]++
-		if s.now.Sub(history.movedAt[candidate]) < moveCooldown {
+		if s.now.Sub(history.movedAt[candidate]) < moveCooldown || s.isSource[node] {
 			continue
 		}
 		if fragment < 0 || cmp.Or(cmp.Compare(reads[candidate], reads[fragment]),
@@ -128,7 +143,6 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Co
 			fragment = candidate
 		}
 	}
-	level, rate := s.getLevel(flowIndex), getLastingRate(state)
 	if fragment < 0 || level < minimumMoveUtilization {
 		return target, false
 	}
@@ -140,7 +154,7 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Co
 	bestGain := state.countCopyOperations(video.ObjectRange{}) / paybackSeconds
 	for _, node := range s.targets {
 		gap := level - s.utilizations[node]
-		if gap < minimumMoveGap*level {
+		if gap < minimumGap*level {
 			break
 		}
 		zone := s.fleet.nodes[node].Node.Zone

@@ -4,6 +4,7 @@ package planner
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,10 +98,15 @@ func (p *Planner) Step(input Input) Output {
 	p.addCopyCredit(sum(balance.Loads), elapsed)
 	output.Proposals = p.proposeExtraCopies()
 	// Where read replicas serve most misses, moving them relieves the same disks for less.
-	yieldsToReplicas := input.AreReplicasMoving && p.videos.reads.countCopiesPerMiss() < video.DataFragments/2
+	areReplicasDominant := p.videos.reads.countCopiesPerMiss() < video.DataFragments/2
+	yieldsToReplicas := input.AreReplicasMoving && areReplicasDominant
+	spareSlots := 0
+	if !areReplicasDominant && !input.AreRepairsPending {
+		spareSlots = p.countSpareMoves()
+	}
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
 	if p.policy.Moves && !yieldsToReplicas && p.now.Sub(p.urgentCopyProposedAt) > retention {
-		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)
+		output.Proposals = append(output.Proposals, p.proposeMoves(balance, spareSlots)...)
 	}
 	return output
 }
@@ -111,17 +117,32 @@ func (p *Planner) Step(input Input) Output {
 func (p *Planner) SetPlacement(placement *video.Placement) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	placement, replicatedShare := omitReplicas(placement)
 	state := p.videos.byVersion[placement.Version]
 	if state == nil && len(placement.Extras) > 0 {
 		state = p.videos.add(placement.Reference())
 	}
 	if state != nil && (state.placement == nil || state.placement.Generation <= placement.Generation) {
-		state.placement = placement
+		state.placement, state.replicatedShare = placement, replicatedShare
 		if state.positions == nil && len(placement.Extras) > 0 {
 			// After an election, the next step must already know which ranges are being read.
 			state.positions = make([]float64, placement.ObjectCount)
 		}
 	}
+}
+
+// omitReplicas returns placement without its read replicas, and the fraction of its bytes that they hold.
+func omitReplicas(placement *video.Placement) (_ *video.Placement, replicatedShare float64) {
+	if !slices.ContainsFunc(placement.Extras, video.Copy.IsReplica) {
+		return placement, 0
+	}
+	for _, extra := range placement.Extras {
+		if extra.IsReplica() && !extra.IsAlternate() {
+			replicatedShare += float64(placement.EstimateCopyBytes(extra)) / float64(video.DataFragments*placement.FragmentBytes+1)
+		}
+	}
+	extras := slices.DeleteFunc(slices.Clone(placement.Extras), video.Copy.IsReplica)
+	return &video.Placement{Record: placement.Record, Extras: extras}, min(replicatedShare, 1)
 }
 
 // Forget drops a version that no longer exists.

@@ -15,6 +15,7 @@ func (p *Planner) DescribeVideo(placement *video.Placement) VideoReport {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var report VideoReport
+	placement, _ = omitReplicas(placement)
 	copies := placement.ListCopies()
 	for _, held := range copies {
 		report.Copies = append(report.Copies, CopyReport{Copy: held})

@@ -83,6 +83,8 @@ type Input struct {
 	// UsefulCopyFraction is the fraction of the possible copies that missing read replicas would use,
 	// of those that pay back within the last Statistics.PaybackSeconds.
 	UsefulCopyFraction float64 `cbor:"-"`
+	// AreRepairsPending leaves the spare disk time to them.
+	AreRepairsPending bool `cbor:"-"`
 	// IsShadow means that the step only keeps a standby's state current. It proposes nothing.
 	IsShadow bool
 }

@@ -39,6 +39,8 @@ type videoState struct {
 	reference   video.Reference
 	placement   *video.Placement // nil until the controller supplies it
 	requestedAt time.Time
+	// replicatedShare is the fraction of the bytes that have a read replica. placement omits those.
+	replicatedShare float64
 	// otherVideoCount is getWeight minus 1.
 	otherVideoCount float64
 	// playing, startingRate and waitingRate are the sums of the gateways' latest reports.
