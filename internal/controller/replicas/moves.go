@@ -21,7 +21,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 			if next, found := o.queue.startMove(o.getView(), o.allowance.exceeds(moveReserve)); found {
 				group.Go(func() {
 					defer o.queue.finishMove(next)
-					if err := o.runMove(ctx, next); !errors.Is(err, kv.ErrNotFound) {
+					if err := o.runMove(ctx, next, fleet.preemption); !errors.Is(err, kv.ErrNotFound) && !errors.Is(err, mover.ErrPreempted) {
 						loop.LogFailure(ctx, o.config.Logger, "moving a read replica of "+next.reference.ID, err)
 					}
 				})
@@ -37,7 +37,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 }
 
 // runMove does nothing if the replica is gone, or if moving it no longer improves the balance.
-func (o *Optimizer) runMove(ctx context.Context, next move) error {
+func (o *Optimizer) runMove(ctx context.Context, next move, preemption <-chan struct{}) error {
 	view := o.getView()
 	placement, err := o.loadPlacement(ctx, next.reference)
 	if err != nil || !isReadable(placement, view) || !slices.Contains(placement.Extras, next.stored) {
@@ -53,7 +53,7 @@ func (o *Optimizer) runMove(ctx context.Context, next move) error {
 	if !next.isExpansion {
 		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(moved.nodeUsage))
 	}
-	if err := o.createReplica(ctx, &version, mover.Job{Target: target, IsExpansion: next.isExpansion}, moved); err != nil {
+	if err := o.createReplica(ctx, &version, mover.Job{Target: target, IsExpansion: next.isExpansion, Preemption: preemption}, moved); err != nil {
 		return err
 	}
 	return o.removeReplica(ctx, &version, next.stored, moved)
