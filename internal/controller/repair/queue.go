@@ -43,7 +43,14 @@ type task struct {
 	rebalancing homeMove
 }
 
+// merge drops the rebalancing of the less urgent task, which a later scan proposes again. That move would
+// otherwise count as a repair and take the slot of one.
 func (t *task) merge(other *task) {
+	for _, merged := range []*task{t, other} {
+		if merged.priority < max(t.priority, other.priority) && merged.rebalancing.node != 0 {
+			merged.rebalancing, merged.copyCount = homeMove{}, 0
+		}
+	}
 	t.priority, t.copyCount = max(t.priority, other.priority), max(t.copyCount, other.copyCount)
 	t.suspects, t.absent = mergeCopies(t.suspects, other.suspects), mergeCopies(t.absent, other.absent)
 	t.unreferenced = mergeCopies(t.unreferenced, other.unreferenced)

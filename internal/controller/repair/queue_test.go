@@ -96,3 +96,19 @@ func TestTaskLimitFollowsTheUseOfSpareCapacity(t *testing.T) {
 	require.Equal(t, 12, runSeconds(60, 5), "it falls to its lower bound")
 	require.Equal(t, 57, runSeconds(60, 0), "14.4 spare channels bound it when something else is the bottleneck")
 }
+
+func TestSuspectDoesNotMakeARepairOfAQueuedRebalancing(t *testing.T) {
+	for _, suspectIndex := range []int{0, 1} {
+		queue := newTaskQueue(1)
+		for index := range 2 {
+			if index == suspectIndex {
+				queue.push(&task{priority: priorityRepair, suspects: []video.Copy{{Node: 1}}})
+			} else {
+				queue.push(&task{priority: priorityRebalance, copyCount: 1, rebalancing: homeMove{location: location{node: 2}}})
+			}
+		}
+		repairCount, _ := queue.countCopies()
+		require.Zero(t, repairCount)
+		require.Equal(t, &task{priority: priorityRepair, suspects: []video.Copy{{Node: 1}}}, queue.pop(func(priority) bool { return true }))
+	}
+}

@@ -48,6 +48,7 @@ type Repairer struct {
 	completedCount   atomic.Int64 // tasks that changed a placement
 	displacedCount   atomic.Int64 // an upper bound of the displaced homes
 	runningMoveCount atomic.Int64 // the running tasks with a move for rebalancing
+	plannedMoveCount atomic.Int64 // the running copies of MoveHome
 	isScanRequested  atomic.Bool
 	// countedConditions is the result of getConditions under which missingFragments was last complete.
 	countedConditions atomic.Value
@@ -107,6 +108,8 @@ func (r *Repairer) MoveHome(ctx context.Context, job mover.Job) error {
 		return fmt.Errorf("%w: version %s has generation %d, expected %d", catalog.ErrEditConflict, current.Version, current.Generation, proposed.Generation)
 	}
 	job.Placement = current
+	r.plannedMoveCount.Add(1)
+	defer r.plannedMoveCount.Add(-1)
 	return r.config.Mover.CreateCopy(ctx, job)
 }
 

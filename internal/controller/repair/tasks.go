@@ -18,7 +18,7 @@ func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
 	limit := limiter.update(r.config.Fleet.GetView(), 0)
 	for ctx.Err() == nil {
 		next := r.queue.pop(func(level priority) bool {
-			if level == priorityRebalance && r.config.Mover.IsExpanding() { // Moves of replicas give new servers their load much sooner.
+			if level == priorityRebalance && r.isLoadMoving() {
 				return classes.countTasksFrom(classRebalance) < max(1, limit/16)
 			}
 			return classes.countTasksFrom(level.getClass()) < limit
@@ -44,6 +44,12 @@ func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
 			r.queue.release(next.reference.Version)
 		})
 	}
+}
+
+// isLoadMoving reports whether many replicas or watched videos are moving. They give new servers their load much sooner than rebalancing does.
+func (r *Repairer) isLoadMoving() bool {
+	const minFleetDivisor = 16
+	return r.config.Mover.IsExpanding() || minFleetDivisor*int(r.plannedMoveCount.Load()) > r.config.Fleet.GetView().UpCount
 }
 
 // runTask does whatever the version needs now. What fails is found again by a scan.
