@@ -135,9 +135,6 @@ func (l *load) storeBlocks() (waiters []*Request, results []*buffer.Buffer) {
 	defer l.reader.mutex.Unlock()
 	memory, now := &l.reader.memory, l.reader.config.Now()
 	results = make([]*buffer.Buffer, len(l.waiters))
-	if l.err == nil && l.operation.Class == diskqueue.Foreground && !l.source.Key.IsReplica() {
-		memory.retainBlocks(l.source.Key, l.blocks[:len(l.buffers)], now)
-	}
 	for index, waiter := range l.waiters {
 		if l.err == nil {
 			results[index] = l.buffers[slices.Index(l.blocks, waiter.block)]

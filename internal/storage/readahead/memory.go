@@ -89,9 +89,6 @@ type memory struct {
 // the most blocks after it. A request does not wait for an operation of another class.
 func (m *memory) findWindow(request *Request) (best *window, bestIndex int) {
 	for _, candidate := range m.windows[request.Key] {
-		if candidate.readerID == retainedReaderID && request.Class == diskqueue.Foreground {
-			continue
-		}
 		if request.Offset < candidate.firstOffset || request.Offset > candidate.lastOffset {
 			continue
 		}
@@ -128,16 +125,6 @@ func (m *memory) addWindow(request *Request, blocks []*block, now time.Time) *wi
 	m.windows[request.Key] = append(m.windows[request.Key], added)
 	m.moveWindow(added, &m.active)
 	return added
-}
-
-// retainedReaderID marks a window that keeps a viewer's blocks for a copy. No request has it.
-const retainedReaderID = 0
-
-// retainBlocks keeps the blocks of a viewer's load after their use, until their memory is needed.
-func (m *memory) retainBlocks(key video.CopyKey, blocks []*block, now time.Time) {
-	request := &Request{Class: diskqueue.Background}
-	request.Key, request.ReaderID = key, retainedReaderID
-	m.moveWindow(m.addWindow(request, blocks, now), &m.idle)
 }
 
 // moveWindow makes a window the newest of destination, or takes it off both lists if that is nil.
@@ -243,7 +230,7 @@ func (m *memory) freeBytes(byteCount int) bool {
 
 // limitCache gives the cache the memory that the windows do not need.
 func (m *memory) limitCache(now time.Time) {
-	for m.idle.Len() > 0 && now.Sub(getOldestWindow(&m.idle).usedAt) > minIdleTime && getOldestWindow(&m.idle).readerID != retainedReaderID && m.heldBytes+m.cache.GetUsedBytes() > m.capacityBytes {
+	for m.idle.Len() > 0 && now.Sub(getOldestWindow(&m.idle).usedAt) > minIdleTime && m.heldBytes+m.cache.GetUsedBytes() > m.capacityBytes {
 		m.removeWindow(getOldestWindow(&m.idle))
 	}
 	m.cache.SetLimit(m.capacityBytes - m.heldBytes)
