@@ -20,7 +20,8 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 		if fleet := o.fleet.Load(); fleet.obstacle == "" && fleet.idleFraction > 0 {
 			if next, found := o.queue.startMove(o.getView(), o.allowance.exceeds(moveReserve)); found {
 				group.Go(func() {
-					defer o.queue.finishMove(next)
+					startedAt := time.Now()
+					defer func() { o.queue.finishMove(next, time.Since(startedAt)) }()
 					if err := o.runMove(ctx, next, fleet.preemption); !errors.Is(err, kv.ErrNotFound) && !errors.Is(err, mover.ErrPreempted) {
 						loop.LogFailure(ctx, o.config.Logger, "moving a read replica of "+next.reference.ID, err)
 					}

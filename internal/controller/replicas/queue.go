@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
@@ -16,6 +17,9 @@ const (
 	maxPassTasks, maxPassMoves, maxUrgentTasks = 1 << 19, 1 << 21, 1 << 14
 	// moveLookahead moves are searched for one that can start while fewer than maxConcurrentMoves are running.
 	moveLookahead, maxConcurrentMoves = 8192, 4096
+	// A short move mostly waits for its manifest and the catalog, so an expansion needs several to use a disk's idle time.
+	// One long move does that alone, and with more none would finish before the others.
+	shortMovesPerDisk, maxShortMoveTime = 4, 30 * time.Second
 )
 
 // task names a version whose replicas may need a change. The current version is always named by a zero Version.
@@ -67,12 +71,15 @@ type taskQueue struct {
 	// runningMoveCount of running are moves. sourceCounts and targetCounts divide them by node.
 	runningMoveCount           int
 	sourceCounts, targetCounts map[video.NodeID]int
+	// hasShortMoves marks the sources whose last move took less than maxShortMoveTime.
+	hasShortMoves map[video.NodeID]bool
 }
 
 func newTaskQueue() *taskQueue {
 	return &taskQueue{
 		changed: make(chan struct{}, 1), moveFinished: make(chan struct{}, 1), running: map[video.Reference]float64{},
 		urgent: newTaskHeap(nil), fromPass: newTaskHeap(nil), sourceCounts: map[video.NodeID]int{}, targetCounts: map[video.NodeID]int{},
+		hasShortMoves: map[video.NodeID]bool{},
 	}
 }
 
@@ -205,7 +212,7 @@ func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, 
 		return move{}, false
 	}
 	index := slices.IndexFunc(q.moves[:min(len(q.moves), moveLookahead)], func(candidate move) bool {
-		return (hasAllowance || candidate.isExpansion) && q.sourceCounts[candidate.stored.Node] < candidate.getLimitPerDisk()*countDisks(view.Get(candidate.stored.Node)) &&
+		return (hasAllowance || candidate.isExpansion) && q.sourceCounts[candidate.stored.Node] < q.getLimitPerDisk(candidate)*countDisks(view.Get(candidate.stored.Node)) &&
 			q.targetCounts[candidate.target] < maxPullsPerNode && !q.isRunning(candidate.reference)
 	})
 	if index < 0 {
@@ -220,18 +227,17 @@ func (q *taskQueue) startMove(view *health.View, hasAllowance bool) (next move, 
 	return next, true
 }
 
-// getLimitPerDisk returns the number of moves that one disk may supply at a time. A move waits between its reads for
-// its manifest and for the catalog, so it takes several to use all idle time. The disk serves the oldest first.
-func (m move) getLimitPerDisk() int {
-	const expansionsPerDisk = 4
-	if m.isExpansion {
-		return expansionsPerDisk
+// getLimitPerDisk returns the number of moves that each disk of next's source may supply at a time. It requires the mutex.
+func (q *taskQueue) getLimitPerDisk(next move) int {
+	if next.isExpansion && q.hasShortMoves[next.stored.Node] {
+		return shortMovesPerDisk
 	}
 	return 1
 }
 
-func (q *taskQueue) finishMove(finished move) {
+func (q *taskQueue) finishMove(finished move, duration time.Duration) {
 	q.update(func() {
+		q.hasShortMoves[finished.stored.Node] = duration < maxShortMoveTime
 		delete(q.running, finished.reference)
 		q.sourceCounts[finished.stored.Node]--
 		q.targetCounts[finished.target]--

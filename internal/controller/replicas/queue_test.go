@@ -115,7 +115,7 @@ func TestTaskYieldsToABetterOneAndContinuesLater(t *testing.T) {
 func TestSourcesLimitTheirMovesAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
 	queue, view := newTaskQueue(), newView(20)
 	var moves []move
-	for index, source := range []video.NodeID{1, 1, 1, 1, 1, 2, 2, 3, 4, 5} {
+	for index, source := range []video.NodeID{1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3} {
 		moves = append(moves, move{video.Reference{ID: formatVideoID(index)}, video.Copy{Node: source}, 20, source != 2})
 	}
 	queue.replaceMoves(slices.Clone(moves))
@@ -125,10 +125,13 @@ func TestSourcesLimitTheirMovesAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
 		}
 		return started
 	}
-	require.Equal(t, slices.Concat(moves[:4], moves[7:7+maxPullsPerNode-4]), startMoves(false))
-	queue.finishMove(moves[0])
-	require.Equal(t, moves[4:5], startMoves(false))
-	queue.finishMove(moves[7])
-	queue.finishMove(moves[8])
-	require.Equal(t, []move{moves[5], moves[9]}, startMoves(true))
+	require.Equal(t, []move{moves[0], moves[10]}, startMoves(false))
+	queue.finishMove(moves[0], maxShortMoveTime)
+	require.Equal(t, moves[1:2], startMoves(false), "one long move at a time")
+	queue.finishMove(moves[1], time.Second)
+	require.Equal(t, moves[2:2+shortMovesPerDisk], startMoves(false))
+	require.Equal(t, moves[7:8], startMoves(true))
+	queue.finishMove(moves[7], time.Second)
+	queue.finishMove(moves[10], time.Second)
+	require.Equal(t, moves[8:9], startMoves(true), "only expansions share a source")
 }
