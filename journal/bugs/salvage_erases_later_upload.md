@@ -10,7 +10,7 @@ A comparison of 72 pairs of a lost and a later history found 33 that kept a dest
 **Fix.** `salvage_removals.go` removes only that version. If another version of its video outlasts it, that one first becomes current, or the entry of the trash (`ReplaceTrashEntry`).
 If an erasure would cover any other surviving version, the video goes through the trash instead.
 
-**Test.** `TestSalvageDestroysOnlyWhatAHistoryHasDestroyed` checks those pairs at once, with `--takedowns` first, and across a rebuild. One run with 399 pairs passed too.
+**Test.** `TestSalvageDestroysOnlyWhatAHistoryHasDestroyed` checks 30 pairs at once, with `--takedowns` first, and across a rebuild. One run with 399 pairs passed too.
 
 **Cost.** A version that the client had replaced plays again, or is the one that an undelete restores.
 

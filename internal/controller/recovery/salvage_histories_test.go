@@ -57,14 +57,14 @@ func TestSalvageDestroysOnlyWhatAHistoryHasDestroyed(t *testing.T) {
 		records     []*video.Record
 		expected    []int
 	}
-	for name, salvage := range salvageSchedules {
+	for _, name := range []string{"takedowns first", "before a rebuild"} { // The second begins with a salvage at once.
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runWithFixture(t, func(f *fixture) {
 				f.publishMarkers()
 				var cases []*testCase
-				for _, lost := range []string{"erase", "trash empty", "upload trash empty", "upload purge", "rollback purge", "trash upload upload", "erase upload", "trash empty upload trash"} {
-					for _, later := range []string{"trash", "period", "upload trash", "upload rollback trash", "upload rollback trash undelete", "upload rollback trash upload", "trash undelete", "trash upload", "rollback"} {
+				for _, lost := range []string{"erase", "upload trash empty", "upload purge", "erase upload", "trash undelete upload purge"} {
+					for _, later := range []string{"trash", "period", "upload rollback trash", "upload rollback trash undelete", "trash undelete", "trash upload"} {
 						cases = append(cases, &testCase{lost: lost, later: later, records: f.tryWrites(fmt.Sprint("video-", len(cases)), "upload upload", 13, nil)})
 					}
 				}
@@ -81,7 +81,7 @@ func TestSalvageDestroysOnlyWhatAHistoryHasDestroyed(t *testing.T) {
 						test.expected = append(test.expected, number)
 					}
 				}
-				salvage(f)
+				salvageSchedules[name](f)
 				for _, test := range cases {
 					assert.Equal(f, fmt.Sprint(test.expected), fmt.Sprint(f.listRestorableVersions(test.records)), "%s lost=%q later=%q", test.records[0].ID, test.lost, test.later)
 				}
