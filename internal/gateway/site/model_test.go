@@ -220,7 +220,9 @@ func (s *simulation) writeRandomly(site *modelSite, id string, kinds ...string) 
 	case "purge":
 		_, err = store.PurgeRetainedVersions(ctx, id, new(retained[0].GetPublicVersion()), video.Precondition{})
 		kind += fmt.Sprint(" v", s.findUpload(&retained[0]))
-		site.purgedVersions = append(site.purgedVersions, retained[0].GetPublicVersion())
+		if err == nil {
+			site.purgedVersions = append(site.purgedVersions, retained[0].GetPublicVersion())
+		}
 	case "expire":
 		err = store.PurgeVersions(s.Context(), retained[0])
 		kind = ""
