@@ -19,6 +19,9 @@ type Demand struct {
 	Streams    StreamCounts
 	Reads      ReadProfile
 	Shedding   SheddingReport `cbor:",omitzero"`
+	// UnpairedMisses[i] is the part of Videos[i].Playing.Misses in video runs, minus that in auxiliary runs. It is 0 for
+	// a video without separate audio, and covers only the first entries.
+	UnpairedMisses []float32 `cbor:",omitempty"`
 }
 
 // ReadProfile describes the reads of all videos.

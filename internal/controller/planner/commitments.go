@@ -112,7 +112,7 @@ func (p *Planner) updateCommitments() {
 	missCostGrowth := p.forecastMissCostGrowth(playing, caches.operationGrowth)
 	// Flash leaves only the most expensive objects of a popular video to the disks. Its hit ratio is the
 	// fleet's, so it applies to the fleet's mean cost.
-	meanWeight := caches.getMeasuredFlashWeight()
+	meanWeight, unpairedMisses := caches.getMeasuredFlashWeight(), p.videos.sumUnpairedMisses()
 	parts := parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part totals) {
 		for _, state := range states {
 			load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
@@ -120,7 +120,9 @@ func (p *Planner) updateCommitments() {
 			originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
 			presentCost := (watchedShare*load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 			state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-			missCost := state.missCost + meanWeight*(meanMissCost-state.missCost)
+			// The hit ratio of flash already counts the audio that it serves.
+			pairedCost := state.missCost * computePairingFactor(state.playing, (1-meanWeight)*unpairedMisses[state])
+			missCost := pairedCost + meanWeight*(meanMissCost-pairedCost)
 			steadyStateCost := missCostGrowth * missCost * caches.computeMissRatio(state)
 			// So few viewers do not owe their hits to each other. Without a placement the density is unknown.
 			if requests < 2.5*viewerRate || state.placement == nil {

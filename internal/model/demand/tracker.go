@@ -19,6 +19,8 @@ const (
 	// maxHotVideos videos of a report have positions, for at most maxPositions reads each.
 	maxHotVideos = 64
 	maxPositions = 1 << 13
+	// maxUnpairedVideos videos of a report have Demand.UnpairedMisses.
+	maxUnpairedVideos = 256
 	// maxBuffer limits the buffer that is reported, because a longer one is not shared with others.
 	maxBuffer = 30 * time.Second
 	// maxRequestDuration is the time after which players have abandoned a request.
@@ -54,10 +56,11 @@ type Tracker struct {
 }
 
 type videoCounts struct {
-	report       model.VideoDemand
-	positions    []uint32
-	recent       lateness
-	pendingCount int // changes in the wheel, and requests in progress
+	report         model.VideoDemand
+	positions      []uint32
+	recent         lateness
+	pendingCount   int // changes in the wheel, and requests in progress
+	unpairedMisses float32
 }
 
 type lateness struct{ requests, late float64 }
@@ -97,6 +100,18 @@ func (d *Delivery) classifyRun() (class model.RunClass) {
 	return class
 }
 
+// getPairingSign returns 1 for the video of a package with auxiliary runs, -1 for those runs, and otherwise 0.
+func (d *Delivery) getPairingSign() float32 {
+	index := slices.IndexFunc(d.Runs, func(run video.Run) bool { return run.Segments.Contains(d.ObjectIndex) })
+	switch {
+	case index < 0 || !slices.ContainsFunc(d.Runs, func(run video.Run) bool { return run.IsAuxiliary }):
+		return 0
+	case d.Runs[index].IsAuxiliary:
+		return -1
+	}
+	return 1
+}
+
 // getViewing requires the mutex.
 func (t *Tracker) getViewing() *model.Viewing {
 	if t.viewing == nil {
@@ -123,7 +138,8 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		addTraffic := func(traffic model.Traffic, objectCount int) {
 			counts.report.Delivered.Add(traffic, 1)
 			duration := max((time.Duration(objectCount) * segmentDuration).Round(slotDuration), slotDuration)
-			t.wheel.schedule(change{counts: counts, traffic: traffic, factor: float32(1 / duration.Seconds())}, delivery.PlayedAt, duration)
+			added := change{counts: counts, traffic: traffic, unpairedMisses: delivery.getPairingSign() * traffic.Misses, factor: float32(1 / duration.Seconds())}
+			t.wheel.schedule(added, delivery.PlayedAt, duration)
 		}
 		if !delivery.IsAuxiliary {
 			addTraffic(request, 1)
@@ -291,6 +307,9 @@ func (t *Tracker) TakeReport() model.Demand {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {
 			result.Videos[i].Positions = countPositions(counts.positions)
+		}
+		if i < maxUnpairedVideos {
+			result.UnpairedMisses = append(result.UnpairedMisses, counts.unpairedMisses)
 		}
 	}
 	t.endInterval(now)

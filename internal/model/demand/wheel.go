@@ -29,6 +29,7 @@ type change struct {
 	counts                            *videoCounts
 	traffic                           model.Traffic
 	startingRate, waitingRate, factor float32
+	unpairedMisses                    float32
 }
 
 func (w *wheel) apply(c change) {
@@ -36,6 +37,7 @@ func (w *wheel) apply(c change) {
 	w.missRate += float64(c.factor * c.traffic.Misses)
 	w.unservedRate += float64(c.factor * (c.startingRate + c.waitingRate))
 	c.counts.report.Playing.Add(c.traffic, c.factor)
+	c.counts.unpairedMisses += c.factor * c.unpairedMisses
 	c.counts.report.StartingRate += c.factor * c.startingRate
 	c.counts.report.WaitingRate += c.factor * c.waitingRate
 }
@@ -76,7 +78,7 @@ func (w *wheel) advance(now time.Time) {
 		for _, due := range *slot {
 			w.apply(due)
 			if due.counts.pendingCount--; due.counts.pendingCount == 0 {
-				due.counts.report.Playing = model.Traffic{} // without rounding errors
+				due.counts.report.Playing, due.counts.unpairedMisses = model.Traffic{}, 0 // without rounding errors
 			}
 		}
 		w.pendingCount -= len(*slot)
