@@ -28,6 +28,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [replica-build-order](replica-build-order.md): Getting the most valuable replicas first.
 - [replica-build-rate](replica-build-rate.md): Building replicas while the cluster is in use.
 - [switch-forecast](switch-forecast.md): Windows that end where players switch.
+- [unequal-disks](unequal-disks.md): Levelling disks whose speed and space differ, and other window lengths.
 
 ## Scheduling and admission
 
