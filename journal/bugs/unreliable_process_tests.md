@@ -88,3 +88,12 @@ The test's clients opened a connection for each request, and reached about 90 a 
 
 **Fix.** The clients reuse their connections, and send 2,000 forwarded requests before the throttling. The assertions and the throttling are unchanged.
 Under the same load it passed 12 of 12 runs in at most 36 s. It fails if `RelayStart` never passes a start.
+
+## `TestTakedownsHoldOnEveryPath` depended on speed, and had a data race
+
+**Symptom.** Beside another package on 3 cores, "the standby" failed without naming a case, and the race detector reported `assert.CollectT`.
+
+**Cause.** The first pass over all cases took longer than the 30 s that were meant for a revocation. Concurrent cases also reported their errors to one `CollectT`, which has no mutex,
+so any two errors in a pass that was to be repeated failed the test.
+
+**Fix.** A pass returns its errors, and has no timeout. One that fails is repeated only within 20 s of the first one's start.

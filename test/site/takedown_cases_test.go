@@ -94,26 +94,26 @@ func (c *takedownCase) buildArchive(version int) []byte {
 
 var publicPictures = client.UploadOptions{PublicPatterns: []string{"*.jpg"}}
 
-// forEachCase calls visit concurrently.
-func (s *site) forEachCase(t require.TestingT, cases []*takedownCase, visit func(*takedownCase) error) {
+// forEachCase calls visit concurrently, and returns all errors.
+func forEachCase(cases []*takedownCase, visit func(*takedownCase) error) error {
 	var group errgroup.Group
 	group.SetLimit(8)
-	for _, c := range cases {
+	failures := make([]error, len(cases))
+	for index, c := range cases {
 		group.Go(func() error {
 			if err := visit(c); err != nil {
-				t.Errorf("%s: %v", c.id, err)
+				failures[index] = fmt.Errorf("%s: %w", c.id, err)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // No call fails.
+	return errors.Join(failures...)
 }
 
 // writeEachCase fails the test at once, because the later steps depend on the writes.
 func (s *site) writeEachCase(cases []*takedownCase, write func(*takedownCase) error) {
-	if s.forEachCase(s.t, cases, write); s.t.Failed() {
-		s.t.FailNow()
-	}
+	require.NoError(s.t, forEachCase(cases, write))
 }
 
 func (s *site) uploadVersion(c *takedownCase, version int) error {
@@ -211,8 +211,14 @@ func (s *site) applyTakedowns(cases []*takedownCase) {
 
 // checkCases requires that no issued or new link serves what was taken down, and that each video without a delete or a withdrawal plays.
 func (s *site) checkCases(description string, cases []*takedownCase) {
-	const revocationTimeout = 30 * time.Second
-	assert.EventuallyWithT(s.t, func(t *assert.CollectT) { s.forEachCase(t, cases, s.checkCase) }, revocationTimeout, time.Second, description)
+	const revocationTimeout = 20 * time.Second
+	startedAt := time.Now()
+	err := forEachCase(cases, s.checkCase)
+	for err != nil && time.Since(startedAt) < revocationTimeout { // A pass has no timeout, because it sends thousands of requests.
+		time.Sleep(time.Second)
+		err = forEachCase(cases, s.checkCase)
+	}
+	assert.NoError(s.t, err, description)
 }
 
 func (s *site) checkCase(c *takedownCase) error {
