@@ -27,6 +27,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [alternate-replicas](alternate-replicas.md): A second replica of the most read ranges.
 - [replica-build-order](replica-build-order.md): Getting the most valuable replicas first.
 - [replica-build-rate](replica-build-rate.md): Building replicas while the cluster is in use.
+- [copy-cost](copy-cost.md): The disk time of a copy, and reusing the bytes that viewers have read.
+- [doubled-fleet](doubled-fleet.md): Giving new servers their load.
 - [switch-forecast](switch-forecast.md): Windows that end where players switch.
 - [unequal-disks](unequal-disks.md): Levelling disks whose speed and space differ, and other window lengths.
 
