@@ -1,7 +1,7 @@
 # Real sizes on a block device
 
 **Problem.** `test/bench/real_size.py` gave 1.24 times the viewers of v0.7.0, with stalls ([the bug](bugs/real_size_overload.md)). Its 12 disks take 50 ms for a seek and read 49 MB/s.
-Each trial below ran once, for 90 s, on 5 shared cores, with 50 videos and seed 9504. Temporary logs recorded each request that reached a device, and each operation of a node.
+Each trial below ran once, for 90 s, on 5 cores that also compiled at a low priority, with 50 videos and, unless stated, seed 9504. Temporary logs recorded each request that reached a device, and each operation of a node.
 
 ## Where the time went
 
@@ -40,3 +40,62 @@ so each writeback of 2 MB got an extent of its own. On a disk of 16 TB the slabs
 - The arena shrinks before an ordinary file is preallocated, instead of during its writes.
 
 The pieces now have about 28 MB, because ext4 had left gaps of that size between the fragment files.
+
+## The disk waited for copies
+
+After a direct read, the only channel copied the window out of its huge pages and into the cache: 4.0 ms for a mean of 5 MB, and 1.2 ms more to allocate its buffers. That is 3% here, and by calculation
+13% on a disk of full speed. The emulation hides it, because it charges only what exceeds the injected time. Both copies now run beside the next operation. The allocation still precedes the read.
+
+In two consecutive trials at 50 offered viewers, the nodes' fitted rates rose from about 42 to 44 MB/s. The viewers rose from 39.4 to 42.8, but the second build had other changes, and its replicas had followed one more trial.
+
+## Admission priced cached audio as video
+
+With those fixes, admission refused a quarter of the starts while the disks were 78% busy. It forecast twice the present load for the time when viewers would have dispersed, although they had.
+The forecast multiplies all requests by the cost of a miss. The nodes' own caches held nearly all audio, so the misses were video, which costs about 17 times as much.
+
+| Option | Verdict |
+| --- | --- |
+| Weight the misses by size | The hit ratio of flash and assigned memory counts objects, and would discount the audio again. Not built. |
+| One correction for the fleet | A new premiere, whose audio still misses, would be forecast 40% too low. Not built. |
+| **Gateways report each video's video misses less its audio misses** | Chosen. The planner adds the cached audio to the misses at a fifth of the cost, as far as the video has hits, and as far as flash and assigned memory do not explain them. |
+
+The forecast fell from 2.0 to 1.4 times the present load, and its reserve from about 7% of the capacity to nothing. Those trials had different seeds. A report has the figure for its first 256 videos, and an older gateway's counts as 0.
+
+## CPU time
+
+`perf` put 30% of the storage nodes' samples in the garbage collector, 19% in copies and 9% in encryption. A node allowed 8 MiB of garbage, which is two windows, or 1% of a larger heap. It now allows a sixteenth of its live heap, up to 256 MiB.
+With that and the other changes between two builds, the nodes used 0.67 cores for 42.8 viewers a disk, instead of 0.83 for 39.4. **Cost:** up to 256 MiB on a node.
+
+The gateways' profile had no such waste: 13% copies, 12% decryption, and most of the rest in the kernel. [Its roofline](tls-records.md) is unchanged, and `test/peers replicas` was not run again.
+
+## Results
+
+```sh
+sudo test/bench/real_size.py --bench ./vodstore --videos 50 --seed 9612 ./vodstore-v0.7.0=50 ./vodstore=50
+```
+
+The nodes' memory grows with the offered load, so only trials of one load compare. At 42, the new build has too few arrivals to fill its disks. The trials used the script's functions on disks that outlasted each build.
+
+| Seed | Offered | Build | Playing | Busy | Seeks; MB; ms for each played segment | Refused | p99 start of the admitted | Stalled viewers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9504 | 42 | v0.7.0 | 27.5 | 0.97 | 1.17; 4.07; 141 | 171 of 627 late | | |
+| | | The first two fixes | 38.8 | 0.81 | 0.63; 2.54; 83 | 52 of 627 | 0.9 s | 0 |
+| 9611 | 50 | v0.7.0 | 21.1 | 0.79 | 1.16; 4.47; 149 | 435 of 729 late | | |
+| | | All fixes | **46.0** | 0.80 | 0.54; 2.08; 70 | 0 of 729 | 0.5 s | 0 |
+| 9612 | 50 | v0.7.0 | 30.3 | 0.98 | 1.02; 3.83; 129 | 281 of 678 | 2.4 s | 1 |
+| | | `23034706` | **47.9** | 0.86 | 0.55; 2.17; 72 | 26 of 678 | 0.6 s | 0 |
+
+Seed 9611 shared its cores with another scenario, at a scheduling lag of 12 to 15 ms. That may explain v0.7.0's idle disks, so its ratio of 2.2 does not count. One more trial of the new build, on saturated cores
+with a lag of 92 ms, played 29.2 without a stall, and is void.
+
+Much of the gain is memory that shorter windows leave to the cache, which serves a quarter to two fifths of the bytes. This catalog is only 2.5 times the nodes' memory. A library would gain less from that.
+
+## What remains
+
+| Obstacle | Measurement |
+| --- | --- |
+| Admission keeps the reserve, and a twelfth for a paused server. | It refuses from about 85% utilization on these 12 disks. |
+| Players discard a quarter of what they fetch. | 12 ms of 69 |
+| Without any history, the prior prefers a ladder's highest rung, which these players choose least. | With replicas built that way, 85% of the objects had one instead of 95%, and a segment took 94 ms instead of 83. |
+| The script evicts every file from the page cache, so the health probe reads the disk every 2 s. | 600 of 6,600 seeks. v0.7.0 has about 350. |
+| After a change point, a node can lack a transfer rate for about 2 s. | Seen on 1 of 12 nodes in one trial. Not fixed. |
