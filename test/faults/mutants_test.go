@@ -36,7 +36,7 @@ var mutants = []mutant{
 		name: "delete-before-commit", file: "internal/controller/mover/mover.go",
 		original: "\tcommit := catalog.Edit{Kind: catalog.CommitHome,",
 		replacement: `	if home := job.Placement.GetHome(job.Target); job.Purpose != PurposeExtra && job.Purpose != PurposeReplica {
-		_, _ = health.Call(ctx, m.config.Fleet, home.Node, timeout, control.DeleteCopies,
+		_, _ = health.Call(ctx, m.config.Fleet, home.Node, time.Minute, control.DeleteCopies,
 			&control.DeleteRequest{Fence: m.config.Catalog.Fence, Keys: []video.CopyKey{home.Key(job.Placement.Version)}})
 	}
 	commit := catalog.Edit{Kind: catalog.CommitHome,`,
