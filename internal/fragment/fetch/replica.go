@@ -28,8 +28,14 @@ func (l *Layout) locateInReplica(read *transport.Read, replica video.Copy, objec
 		}
 	}
 	read.FollowingLengths = slices.Clone(read.FollowingLengths)
+	windowBytes := read.Length
 	for index, length := range read.FollowingLengths {
 		read.FollowingLengths[index] = uint32(erasure.ComputeReplicaBytes(int64(length), 1))
+		// A window that was planned for fragments grows eightfold, and a node closes the connection of a larger one.
+		if windowBytes += int(read.FollowingLengths[index]); windowBytes > transport.MaxPayloadBytes {
+			read.FollowingLengths = read.FollowingLengths[:index]
+			break
+		}
 	}
 }
 
