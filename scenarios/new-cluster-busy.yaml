@@ -2,9 +2,10 @@
 # of one trial to lower that much.
 extends: new-cluster-overload.yaml
 viewers_per_disk: 78
+load_changes: []
 ramp: 90s
-warmup: 2m
-duration: 4m
+warmup: 3m # The copies that began on idle disks end meanwhile.
+duration: 3m
 cluster: {memory_per_viewer: 23MB}
 catalog:
   groups:

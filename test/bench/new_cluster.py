@@ -49,7 +49,8 @@ def main() -> None:
         command = [options.bench, "bench", *arguments, "--cluster-dir", directory]
         subprocess.run([*command, *SET_UP_ARGUMENTS], stdout=subprocess.DEVNULL, check=False)  # So small a trial may fail its limits.
         status = subprocess.run([*command, "--output", options.output], check=False).returncode
-    print_progress(json.loads(options.output.read_text()), options.interval_seconds, options.byte_scale)
+    if options.output.exists():
+        print_progress(json.loads(options.output.read_text()), options.interval_seconds, options.byte_scale)
     raise SystemExit(status)
 
 

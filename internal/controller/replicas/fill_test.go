@@ -154,7 +154,7 @@ func interpolateRates(utilizations, byteRates []float64) func(float64) float64 {
 func BenchmarkFill(b *testing.B) {
 	ideal := interpolateRates([]float64{0, 1}, []float64{98e6, 0})
 	previous := interpolateRates([]float64{0, 0.63, 0.79, 0.97}, []float64{41e6, 5.5e6, 2.3e6, 0.5e6})
-	present := interpolateRates([]float64{0, 0.97}, []float64{60e6, 1.5e6})
+	present := interpolateRates([]float64{0, 0.4, 0.7, 0.8, 0.97}, []float64{60e6, 40e6, 17e6, 10e6, 1e6})
 	for demandName, getDemand := range map[string]func(hours float64) float64{
 		"overload": func(float64) float64 { return 2 },
 		"daily":    func(hours float64) float64 { return 0.55 + 0.35*math.Sin(2*math.Pi*hours/24) },
@@ -162,14 +162,11 @@ func BenchmarkFill(b *testing.B) {
 		for name, policy := range map[string]fillPolicy{
 			"limit-without-viewers":  {getByteRate: func(float64) float64 { return ideal(0) }, knowsPopularity: true},
 			"limit-without-refusals": {getByteRate: ideal, knowsPopularity: true},
-			"ideal-learning":         {getByteRate: ideal},
 			"v0.8.0":                 {getByteRate: previous, ordersByVideo: true},
 			"more-tasks":             {getByteRate: present, ordersByVideo: true},
 			"order-by-file":          {getByteRate: present},
 			"lending-1":              {getByteRate: present, lentShare: 0.5, paybackFactor: 1},
-			"lending-2":              {getByteRate: present, lentShare: 0.5, paybackFactor: 2},
-			"lending-4":              {getByteRate: present, lentShare: 0.5, paybackFactor: 4},
-			"lending-8":              {getByteRate: present, lentShare: 0.5, paybackFactor: 8},
+			"lending-3":              {getByteRate: present, lentShare: 0.5, paybackFactor: 3},
 			"lending-all":            {getByteRate: present, lentShare: 0.5, paybackFactor: 1e6},
 		} {
 			b.Run(demandName+"/"+name, func(b *testing.B) {
