@@ -94,7 +94,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, w
 			repairCount, _ := l.repairer.CountPendingCopies()
 			return repairCount > 0
 		},
-		IsRecovering: l.collector.IsSuspended,
+		IsRestoring: l.mover.IsRestoring, IsRecovering: l.collector.IsSuspended,
 	})
 	l.planning.replicas = l.replicas
 	return l

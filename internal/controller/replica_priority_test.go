@@ -37,6 +37,22 @@ func TestPreemptionEndsARunningPullWithoutAFailure(t *testing.T) {
 	require.Empty(t, c.getPlacement(record).Extras)
 }
 
+func TestOnlyRunningRepairsAndDrainsCountAsRestoring(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 13, 1)
+	record, term := c.upload("pilot", 1), c.newIdleLeader()
+	var wasRestoring atomic.Bool
+	c.onStep.Store(new(func(string, *fakeNode) error {
+		wasRestoring.Store(term.mover.IsRestoring())
+		return nil
+	}))
+	for purpose, expected := range map[mover.Purpose]bool{mover.PurposeRepair: true, mover.PurposeDrain: true, mover.PurposeRebalance: false} {
+		job := mover.Job{Purpose: purpose, Placement: c.getPlacement(record), Target: video.Copy{Node: 13, ID: video.NewCopyID()}}
+		require.NoError(t, term.mover.CreateCopy(t.Context(), job))
+		require.Equal(t, []bool{expected, false}, []bool{wasRestoring.Load(), term.mover.IsRestoring()}, purpose)
+	}
+}
+
 // blockingObserver holds each transaction of a video other than "pilot" until released is closed.
 type blockingObserver struct {
 	placementObserver

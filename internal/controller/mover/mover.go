@@ -92,6 +92,7 @@ type Mover struct {
 	config                                        Config
 	repairProgress, moveProgress, replicaProgress progressMeter
 	expansionCount                                atomic.Int32
+	restorationCount                              atomic.Int32
 	replicaEdits                                  *semaphore.Weighted
 
 	mutex  sync.Mutex
@@ -128,6 +129,9 @@ func (m *Mover) IsExpanding() bool {
 	return minFleetDivisor*int(m.expansionCount.Load()) > m.config.Fleet.GetView().UpCount
 }
 
+// IsRestoring reports whether a copy of a repair or a drain is running.
+func (m *Mover) IsRestoring() bool { return m.restorationCount.Load() > 0 }
+
 func (m *Mover) setActive(key video.CopyKey, isActive bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -153,6 +157,10 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 	if job.IsExpansion {
 		m.expansionCount.Add(1)
 		defer m.expansionCount.Add(-1)
+	}
+	if job.Purpose == PurposeRepair || job.Purpose == PurposeDrain {
+		m.restorationCount.Add(1)
+		defer m.restorationCount.Add(-1)
 	}
 	progress := &m.moveProgress
 	switch job.Purpose {

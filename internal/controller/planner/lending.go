@@ -10,6 +10,8 @@ const (
 	maxLentShare, paybackFactor = 0.5, 3
 	// Until the load has fallen that far, which takes an hour with films, starts replace minReplacedShare of the departures.
 	minReplacedShare = 0.33
+	// The viewers that a new planner finds in its first discoverySeconds have not just started.
+	discoverySeconds = 10
 	// Lending begins after minOverloadSeconds.
 	minOverloadSeconds = 30
 	// It pauses after as long as the overload had lasted, within these bounds, until the cluster is full again.
@@ -27,6 +29,7 @@ type lending struct {
 	// These are slower ones of the viewers and their departures per second. Their ratio is the length of a viewing.
 	meanViewerCount, departureRate float64
 	previousViewerCount            float64
+	age                            float64 // in seconds
 	// overloadSeconds grows during an overload, and falls by the unused fraction of the capacity otherwise.
 	overloadSeconds float64
 	// leaseSeconds remain until the overload must show itself without lending. Lending causes refusals, and those cause retries.
@@ -47,15 +50,18 @@ func (l *lending) addSample(present *totals, refusedShare, elapsed float64) {
 	gain, slowGain := computeGain(elapsed, lendingTimeConstantSeconds), computeGain(elapsed, turnoverTimeConstantSeconds)
 	l.attemptRate += gain * (present.attemptRate - l.attemptRate)
 	l.refusalRate += gain * (refusedShare*present.attemptRate - l.refusalRate)
-	l.meanViewerCount += slowGain * (present.viewerCount - l.meanViewerCount)
-	l.departureRate += slowGain * (present.startRate - (present.viewerCount-l.previousViewerCount)/elapsed - l.departureRate)
+	if l.age += elapsed; l.age > discoverySeconds {
+		l.meanViewerCount += slowGain * (present.viewerCount - l.meanViewerCount)
+		l.departureRate += slowGain * (present.startRate - (present.viewerCount-l.previousViewerCount)/elapsed - l.departureRate)
+	}
 	l.previousViewerCount = present.viewerCount
 }
 
 // lendHeadroom advances by elapsed seconds, and returns the part of headroom that remains for starts.
 func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction, elapsed float64) float64 {
 	limit, neededHeadroom := max(present.presentLoad+headroom, 1e-9), max(model.PlanSeconds*present.offeredLoad, 1e-9)
-	replacedLoad := minReplacedShare * neededHeadroom * max(0, l.departureRate) / max(l.attemptRate, 1e-9)
+	departureShare := max(0, l.departureRate) / max(l.meanViewerCount, 1e-9)
+	replacedLoad := minReplacedShare * neededHeadroom * departureShare * present.viewerCount / max(l.attemptRate, 1e-9)
 	remaining := max(headroom-l.share*limit, min(headroom, replacedLoad))
 	l.addSample(present, max(0, 1-remaining/neededHeadroom), elapsed)
 	l.leaseSeconds -= elapsed
@@ -65,10 +71,9 @@ func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction
 		l.leaseSeconds = min(max(l.overloadSeconds, minLeaseSeconds), maxLeaseSeconds)
 	}
 	var target float64
-	if l.getPaybackSeconds() > 0 {
+	if l.getPaybackSeconds() > 0 && departureShare > 0 {
 		// At most the excess is lent, so lending ends as the capacity reaches the demand.
-		demandedViewerCount := l.attemptRate * l.meanViewerCount / max(l.departureRate, 1e-9)
-		demandedLoad := demandedViewerCount * present.presentLoad / max(present.viewerCount, 1)
+		demandedLoad := l.attemptRate / departureShare * present.presentLoad / max(present.viewerCount, 1)
 		target = max(0, min(usefulFraction*maxLentShare, demandedLoad/limit-1))
 	}
 	l.share += computeGain(elapsed, lendingTimeConstantSeconds) * (target - l.share)

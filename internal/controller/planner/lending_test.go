@@ -45,6 +45,12 @@ func TestLentShareFollowsTheUsefulCopiesAndTheExcessDemand(t *testing.T) {
 	}
 }
 
+func TestNewPlannerLendsOnlyTheExcessOfAnAudienceThatItFinds(t *testing.T) {
+	audience := lendingAudience{load: 1, admittedLoad: 0.005}
+	audience.run(100, 1.2, 1)
+	require.InDelta(t, 0.2, audience.share, 0.04)
+}
+
 func TestSomeStartsAreAdmittedWhileTheLoadFalls(t *testing.T) {
 	var audience lendingAudience
 	audience.run(1000, 2, 0)

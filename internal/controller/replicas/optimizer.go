@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -37,11 +38,14 @@ type Config struct {
 	// With nil, only the free space limits the replicas.
 	BudgetFraction *float64
 	GetCrowdBytes  func() int64
-	// IsRepairing reports whether repairs need the idle disk time.
-	IsRepairing func() bool
+	// IsRepairing reports whether repairs wait for the idle disk time, and IsRestoring whether a copy of a repair or a drain is running.
+	IsRepairing, IsRestoring func() bool
 	// IsRecovering reports whether the catalog is being reconciled with the storage nodes.
 	IsRecovering func() bool
 }
+
+// restorationHoldTime bridges the gaps between the copies of a repair or a drain, so that it preempts a fill only once.
+const restorationHoldTime = 15 * time.Second
 
 var noRoomObstacle = fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*replica.SpareFraction)
 
@@ -52,10 +56,13 @@ type fleetState struct {
 	obstacle     string
 	idleFraction float64
 	isRepairing  bool
-	// preemption is closed when repairs begin. It is nil during them.
+	// preemption is closed when a repair or a drain begins to copy. It is nil until restorationHoldTime after restoredAt, their last copy.
 	preemption chan struct{}
+	restoredAt time.Time
 	capacities capacityTable
 }
+
+func (f *fleetState) isRestoring() bool { return f.preemption == nil }
 
 // Optimizer is safe for concurrent use.
 type Optimizer struct {
@@ -134,11 +141,14 @@ func (o *Optimizer) updateFleet() {
 	}
 	next.isRepairing = o.config.IsRepairing()
 	next.obstacle, next.idleFraction = o.findObstacle(&next.fleetSummary), next.getIdleFraction(next.isRepairing)
-	switch previous := o.fleet.Load().preemption; {
-	case next.isRepairing && previous != nil:
-		defer close(previous) // The tasks that end must see the lower limit.
-	case !next.isRepairing:
-		next.preemption = cmp.Or(previous, make(chan struct{}))
+	previous := o.fleet.Load()
+	if next.restoredAt = previous.restoredAt; o.config.IsRestoring() {
+		next.restoredAt = time.Now()
+	}
+	if time.Since(next.restoredAt) > restorationHoldTime {
+		next.preemption = cmp.Or(previous.preemption, make(chan struct{}))
+	} else if previous.preemption != nil {
+		defer close(previous.preemption) // The tasks that end must see the lower limit.
 	}
 	o.fleet.Store(next)
 	o.allowance.addTime(loop.CheckInterval)

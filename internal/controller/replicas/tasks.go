@@ -69,6 +69,8 @@ func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit
 		meanLimit = fleet.getTaskLimit(0)
 	case isReplacing || fleet.isRepairing:
 		meanLimit = fleet.getTaskLimit(fleet.idleFraction)
+	case fleet.isRestoring():
+		meanLimit = max(fleet.getTaskLimit(fleet.idleFraction), minFillingTasks*float64(fleet.diskCount))
 	default:
 		meanLimit = fleet.getFillingTaskLimit()
 	}
@@ -81,7 +83,7 @@ func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit
 // their own disk time within paybackSeconds of saturated disks.
 func (o *Optimizer) MeasureUsefulFraction(paybackSeconds float64) float64 {
 	fleet, ranked := o.fleet.Load(), o.lastPass.Load().ranking
-	if paybackSeconds == 0 || ranked.diskLoad == 0 || fleet.obstacle != "" || fleet.isRepairing || !o.isFilling() || o.config.Mover.IsExpanding() {
+	if paybackSeconds == 0 || ranked.diskLoad == 0 || fleet.obstacle != "" || fleet.isRepairing || fleet.isRestoring() || !o.isFilling() || o.config.Mover.IsExpanding() {
 		return 0
 	}
 	// The counted views amount to diskLoad seconds of saturated disks.

@@ -2,6 +2,8 @@ package replicas
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,21 +19,28 @@ func TestFillKeepsMostOfItsTasksOnBusyDisks(t *testing.T) {
 }
 
 func TestRepairsPreemptOnlyTheCopiesThatBeganBeforeThem(t *testing.T) {
-	c, isRepairing := newSyntheticCatalog(1, 1, 12), false
-	c.config.IsRepairing, c.config.IsRecovering = func() bool { return isRepairing }, func() bool { return false }
-	var preemptions []chan struct{}
-	for _, isRepairing = range []bool{false, false, true, true, false} {
-		c.updateFleet()
-		preemptions = append(preemptions, c.fleet.Load().preemption)
-	}
-	var arePreempted []bool
-	for _, preemption := range preemptions {
-		select {
-		case <-preemption:
-			arePreempted = append(arePreempted, true)
-		default:
-			arePreempted = append(arePreempted, false)
+	c, isRestoring := newSyntheticCatalog(1, 1, 12), false
+	// Repairs that wait may be impossible, and are queued again by every scan.
+	c.config.IsRepairing, c.config.IsRecovering = func() bool { return true }, func() bool { return false }
+	c.config.IsRestoring = func() bool { return isRestoring }
+	synctest.Test(t, func(t *testing.T) {
+		var preemptions []chan struct{}
+		var areRestoring []bool
+		for _, isRestoring = range []bool{false, false, true, false, true, false, false} {
+			time.Sleep(restorationHoldTime * 2 / 3)
+			c.updateFleet()
+			preemptions, areRestoring = append(preemptions, c.fleet.Load().preemption), append(areRestoring, c.fleet.Load().isRestoring())
 		}
-	}
-	require.Equal(t, []bool{true, true, false, false, false}, arePreempted)
+		require.Equal(t, []bool{false, false, true, true, true, true, false}, areRestoring)
+		var arePreempted []bool
+		for _, preemption := range preemptions {
+			select {
+			case <-preemption:
+				arePreempted = append(arePreempted, true)
+			default:
+				arePreempted = append(arePreempted, false)
+			}
+		}
+		require.Equal(t, []bool{true, true, false, false, false, false, false}, arePreempted)
+	})
 }
