@@ -134,4 +134,11 @@ func TestSourcesLimitTheirMovesAndOnlyExpansionsNeedNoAllowance(t *testing.T) {
 	queue.finishMove(moves[7], time.Second)
 	queue.finishMove(moves[10], time.Second)
 	require.Equal(t, moves[8:9], startMoves(true), "only expansions share a source")
+
+	queue = newTaskQueue()
+	for index := range moves {
+		moves[index].stored.Node = video.NodeID(1 + index)
+	}
+	queue.replaceMoves(slices.Clone(moves))
+	require.Equal(t, moves[:maxPullsPerNode], startMoves(true))
 }
