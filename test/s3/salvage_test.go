@@ -89,7 +89,11 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 	lost := h.loseWrites(t, func() {
 		// These read no stored pack: the gateway has the logs in its memory.
 		putKeys("lost", "vod/earlier/replaced.ts", "vod/earlier/rewritten.ts", "vod/new/1.ts", "vod/untouched/1.ts", "vod/emptied/1.ts")
-		require.NoError(t, putObject(t, h.endpoints[0], "files/removed.mp4", media.GenerateDemo()))
+		for _, key := range []string{"files/removed.mp4", "files/reused.mp4"} {
+			require.NoError(t, putObject(t, h.endpoints[0], key, media.GenerateDemo()))
+		}
+		h.putObjects(t, buildPackage("vod/rewritten/", 2))
+		h.commitPrefix(t, "vod/rewritten/")
 		h.removeObject(t, "vod/earlier/deleted.ts")
 		delete(expected, "vod/earlier/deleted.ts")
 		_, err := h.api.PutBucket(t.Context(), "added", api.BucketSettings{})
@@ -104,16 +108,25 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, hasLostBucket)
 	putKeys("later", "vod/earlier/rewritten.ts", "vod/new/2.ts")
-	for _, key := range []string{"vod/emptied/1.ts", "vod/committed/empty", "files/removed.mp4"} { // They are absent.
+	for _, key := range []string{"vod/emptied/1.ts", "vod/committed/empty", "files/removed.mp4", "files/reused.mp4", "vod/rewritten/master.m3u8"} { // They are absent.
 		h.removeObject(t, key)
 		delete(expected, key)
 	}
+	rewritten := buildPackage("vod/rewritten/", 2)
+	h.putObjects(t, rewritten)
+	maps.Copy(expected, rewritten)
+	expected["files/reused.mp4"] = media.GenerateDemo()
+	require.NoError(t, putObject(t, h.endpoints[0], "files/reused.mp4", expected["files/reused.mp4"]))
 	listObjects(t, h.endpoints[1], "") // The gateway caches the logs.
 	h.startNodes(t, lost)
 	h.waitForStorageNodes(t, api.NodeRetired, lost)
 	h.RequireCatalogCommand(t, "salvage", "--apply", "--all")
 	require.Contains(t, h.RequireCatalogCommand(t, "salvage"), "lacks 0 writes")
 	h.requireNoVideo(t, "removed")
+	versions, err := h.api.ListVersions(t.Context(), "reused")
+	require.NoError(t, err)
+	require.Len(t, versions.Versions, 1, "the deleted version is retained")
+	h.requireNoVideo(t, "rewritten")
 	for _, endpoint := range h.endpoints {
 		requireObjects(t, endpoint, "", expected)
 		exists, err := endpoint.BucketExists(t.Context(), "added")

@@ -56,8 +56,33 @@ func (l *lostLog) listDeletedKeys(v *view) (keys []string) {
 	return keys
 }
 
-// repeatDeletions deletes the result of listDeletedKeys, and so the video if one is its entry.
+// findRewrittenEntry returns the delete of a lost commit whose entry has been deleted and then staged again, or nil.
+func (l *lostLog) findRewrittenEntry(v *view) *deletion {
+	for _, key := range v.committed.EntryKeys {
+		if v.isCurrent && v.committed.IsReplayed && v.findChange(key) != nil && v.isDeletedAfter(key, l.first) {
+			planned := &deletion{}
+			planned.addVideoDelete(v, key, nil)
+			planned.objectDelete.LogPosition = int64(v.DeletedKeys[hashKey(key)])
+			return planned
+		}
+	}
+	return nil
+}
+
+// mayLackSingleFile reports whether the deletion of d's key could refer to a version that only a salvage will find.
+// It is false without a trash, where the delete could erase another directory's video, and if it would end the remaining keys of one.
+func (s *Store) mayLackSingleFile(d directory, v *view) bool {
+	isForeign := v.Trashed != nil && v.findSnapshot(v.Trashed.Version) < 0 && v.Trashed.Deletion.Actor.ObjectDelete.Key != ""
+	return d.isSingleFile() && v.Current == nil && !isForeign && s.Videos.Catalog.GetTrashRetention() > 0
+}
+
+// repeatDeletions applies findRewrittenEntry, and deletes the result of listDeletedKeys, and so the video if one is its entry.
 func (s *Store) repeatDeletions(ctx context.Context, d directory, lost *lostLog) error {
+	if planned, err := readView(ctx, s, d, lost.findRewrittenEntry); err != nil {
+		return err
+	} else if err := s.completeDeletion(ctx, d, planned); err != nil {
+		return err
+	}
 	keys, err := readView(ctx, s, d, lost.listDeletedKeys)
 	if err != nil || len(keys) == 0 {
 		return err

@@ -63,7 +63,13 @@ func (s *Store) deleteDirectoryKeys(ctx context.Context, d directory, keys []str
 	isRecorded := mayDeleteVideos && s.mayReplayPacks()
 	err := repeatAfterConflict(func() error {
 		return s.deleteKeys(ctx, d, func() (deletion, error) {
-			planned, err := readView(ctx, s, d, func(v *view) deletion { return v.planDeletion(d, keys, isRecorded, s.getTime()) })
+			planned, err := readView(ctx, s, d, func(v *view) deletion {
+				planned := v.planDeletion(d, keys, isRecorded, s.getTime())
+				if isRecorded && s.mayLackSingleFile(d, v) {
+					planned.deletesVideo, planned.precondition = true, v.getPrecondition()
+				}
+				return planned
+			})
 			if err == nil && (planned.affectsVideo || planned.deletesVideo) && !mayDeleteVideos {
 				err = api.NewProblem(http.StatusForbidden, "deleting objects of video %q needs the scope delete", d.videoID)
 			}
@@ -192,7 +198,7 @@ func (v *view) findInterruptedDeletion() *deletion {
 	return nil
 }
 
-// completeDeletion takes the result of findInterruptedDeletion. It yields to any other write of the video.
+// completeDeletion takes the result of findInterruptedDeletion or findRewrittenEntry. It yields to any other write of the video.
 func (s *Store) completeDeletion(ctx context.Context, d directory, interrupted *deletion) error {
 	if interrupted == nil {
 		return nil

@@ -78,13 +78,39 @@ func (s *Store) readLostLog(ctx context.Context, d directory, request *control.L
 	}
 	records = slices.DeleteFunc(records, func(record video.Record) bool { return getStart(&record) != lost.start })
 	slices.SortFunc(records, func(x, y video.Record) int { return cmp.Compare(getPosition(&x), getPosition(&y)) })
-	if len(records) > 0 {
-		lost.first = getPosition(&records[0])
+	packs, err := s.readPacks(ctx, records, nil)
+	if err != nil {
+		return nil, err
 	}
-	if lost.packs, err = s.readPacks(ctx, records, nil); err == nil && d.videoID != "" {
+	lost.setPacks(packs)
+	if d.videoID != "" {
 		lost.storedVersions, err = s.Videos.Catalog.ListStoredVersions(ctx, d.videoID)
 	}
 	return lost, err
+}
+
+// setPacks takes the lost packs in order. A checkpoint among them stands for the earlier ones that its compaction has purged.
+func (l *lostLog) setPacks(packs []*pack) {
+	if l.packs = packs; len(packs) > 0 {
+		l.first = packs[0].position
+	}
+	var checkpointPosition position
+	for _, next := range packs {
+		for _, checkpoint := range next.listCheckpoints() {
+			if checkpoint.Start == l.start {
+				checkpointPosition = max(checkpointPosition, checkpoint.Position)
+			}
+		}
+	}
+	if checkpointPosition > 0 {
+		l.first = min(l.first, checkpointPosition)
+	}
+}
+
+// canReplay reports whether the bytes of object are in a lost pack or an upload of v, or there are none. Its own pack may have been purged.
+func (l *lostLog) canReplay(v *view, object *Object) bool {
+	isLost := func(source extent) bool { return l.records[source.Version] != nil }
+	return len(object.Extents) == 0 || slices.ContainsFunc(object.Extents, isLost) || v.Uploads[object.UploadID] != nil
 }
 
 // computeState applies the lost packs to what remains of their predecessors in current.
@@ -121,10 +147,10 @@ func (l *lostLog) listOperations(v *view) (operations []operation) {
 	}
 	for key, object := range lost.Staged {
 		staged, committed := v.Staged[key], v.committed.findObject(key)
-		isWritten := staged != nil && staged.Position > object.Position || v.DiscardedAt > object.Position ||
+		isWritten := staged != nil && staged.Position >= object.Position || v.DiscardedAt > object.Position ||
 			!object.IsDeleted && v.isDeletedAfter(key, object.Position) ||
 			committed != nil && v.committed.Position >= object.Position && !committed.ModifiedAt.Before(object.ModifiedAt)
-		if isWritten || !slices.ContainsFunc(l.packs, func(lost *pack) bool { return lost.position == object.Position }) {
+		if isWritten || !l.canReplay(v, object) {
 			continue
 		} else if object.IsDeleted {
 			operations = append(operations, operation{Kind: stageDeletion, Object: object})
