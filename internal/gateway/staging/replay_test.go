@@ -10,7 +10,9 @@ import (
 )
 
 func TestReplayAppliesACheckpointWhoseEarlierPacksWerePurged(t *testing.T) {
-	write := func(kind operationKind, key string) operation { return operation{Kind: kind, Object: &Object{Key: key}} }
+	write := func(kind operationKind, key string) operation {
+		return operation{Kind: kind, Object: &Object{Key: key}}
+	}
 	current := newState(1)
 	current.applyPack(&pack{position: 1, operations: []operation{write(putObject, "kept"), write(putObject, "deleted")}})
 	// Only the pack with the part's bytes and that of the checkpoint remain.
