@@ -35,7 +35,21 @@ The disks were never idle. The wrong copies had their time.
 
 The changes were not measured one by one.
 
-In `outage-fleet-doubles.yaml`, the new servers had 83 and 85% of the bound on seeds 3 and 4, and 73% at `bf122835` on seed 3.
+`outage-fleet-doubles.yaml` ran on seeds 5, 6 and 7, with both builds side by side. Nobody stalled.
+
+| | `5eee59be` | `0c845bb0` |
+| --- | --- | --- |
+| Playback's utilization of the new disks | 0.098, 0.108, 0.065 | 0.147, 0.148, 0.146 |
+| That over the earlier bound of 0.22 | 45, 49, 30% | **67% each**; the target is 80% |
+| The new servers' share of the bytes | 0.201, 0.207, 0.143 | 0.225, 0.192, 0.202 |
+| That over the run's own bound | 84, 87, 64% | **80, 78, 92%** |
+| Refusals | 0, 66, 116 | 7, 53, 44 |
+| Viewers in the last minute | 556, 551, 499 | 553, 557, 546 |
+
+At `5d210c10`, seeds 3 and 4 gave 83 and 85% of their own bounds, and `bf122835` gave 73% on seed 3.
+
+**The gain in this scenario is small, and by the share of the bytes it is within the noise.** The earlier measure had understated the old code. It shows a gain because more videos move than the new servers' memory holds, which is an inference.
+The old disks have no idle time left: in seed 4, playback took 70 to 91%, these moves 3 to 14% and other copies 2 to 8%. What remains is the choice of the videos by their present viewers, a move's 12 marker syncs, and the windows that still end on the old disks.
 
 The library fleet had 12 disks, 700 ladders with loaded counts, and replicas for half of the stored bytes. It had 1,500 viewers when 12 more disks joined. One run each, in the last 30 s of five minutes:
 
