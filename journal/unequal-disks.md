@@ -52,6 +52,22 @@ The last row includes the new order of the fill, which was not run alone. In `Te
 
 **Wrong guess:** that level disks would admit more viewers. Admission counts the fleet's mean load, so the first change gained none. Viewers come from operations that are no longer needed.
 
+## New seeds
+
+Each trial ran once, with a scheduling lag of at most 5 ms. The CDN's two builds ran side by side.
+
+| Workload | Seed | Build | Offered | Playing | Disk ms | Busy: fast; middle; slow |
+| --- | --- | --- | --- | --- | --- | --- |
+| CDN | 9613 | `5eee59be` | 152 | 140.6 | 27.5 | 0.925; 0.996; 0.980 |
+| | | `d96d78f2` | 152 | 144.5 | 26.8 | 0.935; 0.989; 0.975 |
+| Clips | 9621 | `52dfbbe5` | 158 | 146.0 | 24.8 | 0.920; 0.901; 0.895 |
+| `capacity-library`, 2 minutes | 9601 | `16bbf54b` | 178 | 179.2, and **failed:** 102 of 2,870 starts were refused | 22.0 | 0.984 |
+| `capacity-memory`, 75 s | 9601 | `16bbf54b` | 202 | 203.6, and passed | 19.3 | 0.983 |
+
+The CDN missed the target of 5 points by 0.4. Equal disks gained nothing: the library took 22.1 ms before.
+
+Ten more trials of those comparisons timed out before they had measured anything, because their set-ups took longer than expected. One of the long videos on the final code is void: its lag was 58 ms, and 4.7% of its viewers stalled. Its generations were 1.7 points apart.
+
 ## Density classes
 
 A disk that is fast for its space needs replicas with much load for each byte. The ranking divides a sample of its planned files at their mean density, and measures the dense ones' shares of the bytes and of the load.
