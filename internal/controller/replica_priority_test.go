@@ -72,7 +72,7 @@ func TestReplicasLeaveTheCatalogToOtherWrites(t *testing.T) {
 	c := startFakeCluster(t, 13, 1)
 	var records []*video.Record
 	require.NoError(t, backup.LoadRecords(t.Context(), c.catalog, func(yield func(*video.Record) bool) {
-		for index := range mover.MaxReplicaEdits + 8 {
+		for index := range mover.ReplicaEditsPerShard + 8 {
 			records = append(records, catalogtest.NewRecord(fmt.Sprint("video-", index), 1))
 			if c.writeFiles(records[index]); !yield(records[index]) {
 				return
@@ -91,9 +91,9 @@ func TestReplicasLeaveTheCatalogToOtherWrites(t *testing.T) {
 		})
 	}
 	c.waitUntil(func(t *assert.CollectT) {
-		assert.GreaterOrEqual(t, observer.blockedCount.Load(), int64(mover.MaxReplicaEdits))
+		assert.GreaterOrEqual(t, observer.blockedCount.Load(), int64(mover.ReplicaEditsPerShard))
 	})
 	repair := mover.Job{Purpose: mover.PurposeRepair, Placement: repaired, Target: video.Copy{Node: 13, ID: video.NewCopyID()}}
 	require.NoError(t, copier.CreateCopy(t.Context(), repair))
-	require.EqualValues(t, mover.MaxReplicaEdits, observer.blockedCount.Load())
+	require.EqualValues(t, mover.ReplicaEditsPerShard, observer.blockedCount.Load())
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
-// MaxReplicaEdits bounds the concurrent transactions that add read replicas. A fill runs thousands of tasks, and with
+// ReplicaEditsPerShard bounds the concurrent transactions that add read replicas. A fill runs thousands of tasks, and with
 // small files all of them would wait in the catalog, ahead of takedowns and uploads.
-const MaxReplicaEdits = 64
+const ReplicaEditsPerShard = 64
 
 type pendingEdit struct {
 	catalog.Edit

@@ -106,7 +106,7 @@ type Mover struct {
 // New returns a Mover.
 func New(config Config) *Mover {
 	return &Mover{
-		config: config, replicaEdits: semaphore.NewWeighted(MaxReplicaEdits),
+		config: config, replicaEdits: semaphore.NewWeighted(int64(ReplicaEditsPerShard * config.Catalog.ShardCount())),
 		active: map[video.CopyKey]bool{}, waiting: map[video.Version][]*pendingEdit{},
 	}
 }
