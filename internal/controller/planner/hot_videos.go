@@ -32,7 +32,10 @@ func (p *Planner) planHotVideos(headrooms []float64, pausedUsage float64) []mode
 	states := parallel.Filter(p.videos.states, func(state *videoState) bool {
 		return getRank(state) > 1 || p.getAnnouncedRate(state) > 0 || (state.placement != nil && len(state.placement.Extras) > 0)
 	})
-	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(getRank(b), getRank(a)) })
+	// A premiere has no rank until reports show its first starts, which need its budget.
+	slices.SortStableFunc(states, func(a, b *videoState) int {
+		return cmp.Or(cmp.Compare(p.getAnnouncedRate(b), p.getAnnouncedRate(a)), cmp.Compare(getRank(b), getRank(a)))
+	})
 	states = states[:min(len(states), 2*maxHotVideos)]
 	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(a.steadyState.cost, b.steadyState.cost) })
 
