@@ -74,7 +74,7 @@ The gateways' profile had no such waste: 13% copies, 12% decryption, and most of
 sudo test/bench/real_size.py --bench ./vodstore --videos 50 --seed 9612 ./vodstore-v0.7.0=50 ./vodstore=50
 ```
 
-The nodes' memory grows with the offered load, so only trials of one load compare. At 42, the new build has too few arrivals to fill its disks. The trials used the script's functions on disks that outlasted each build.
+The nodes' memory grows with the offered load, so only trials of one load compare. At 42, the new build has too few arrivals to fill its disks. Seeds 9613 and 9614 ran the script itself, and the others its functions, on disks that outlasted each build.
 
 | Seed | Offered | Build | Playing | Busy | Seeks; MB; ms for each played segment | Refused | p99 start of the admitted | Stalled viewers |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -84,9 +84,16 @@ The nodes' memory grows with the offered load, so only trials of one load compar
 | | | All fixes | **46.0** | 0.80 | 0.54; 2.08; 70 | 0 of 729 | 0.5 s | 0 |
 | 9612 | 50 | v0.7.0 | 30.3 | 0.98 | 1.02; 3.83; 129 | 281 of 678 | 2.4 s | 1 |
 | | | `23034706` | **47.9** | 0.86 | 0.55; 2.17; 72 | 26 of 678 | 0.6 s | 0 |
+| 9613 | 50 | v0.7.0 | 28.4 | 0.95 | 1.03; 4.04; 134 | 391 of 749 | 2.3 s | 1 |
+| | | `108f6c6c` | **44.4** | 0.83 | 0.55; 2.30; 74 | 117 of 749 | 0.9 s | 0 |
+| 9614, 60 videos | 46 | `108f6c6c` on a new cluster | **31.2** | 0.92 | 1.04; 3.20; 118 | 356 of 697 | 1.3 s | 0 |
 
 Seed 9611 shared its cores with another scenario, at a scheduling lag of 12 to 15 ms. That may explain v0.7.0's idle disks, so its ratio of 2.2 does not count. One more trial of the new build, on saturated cores
 with a lag of 92 ms, played 29.2 without a stall, and is void.
+
+**The new cluster is a miss.** It had no earlier trial, and so no measured shares of the renditions. It reached 45 viewers a disk in the warm-up, and then fell to 27, while the background operations rose from
+about 7 to up to 140 a second and replicas served 74% of the objects. Probably admission [lent disk time](replica-build-rate.md) to replace replicas that the prior had ranked wrongly. That was not traced, the trial ended
+before any gain could show, and v0.7.0 did not run on that data. An earlier build without lending played 39.4 on replicas that the prior had ranked.
 
 Much of the gain is memory that shorter windows leave to the cache, which serves a quarter to two fifths of the bytes. This catalog is only 2.5 times the nodes' memory. A library would gain less from that.
 

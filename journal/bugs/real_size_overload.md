@@ -9,7 +9,7 @@
 1. No node recognized its disk as serial, so 8 reads waited inside each disk, where no deadline applies. That wait also went into the disk model.
 2. Read replicas lay in pieces of 2 to 8 MB, so a window took two or three seeks.
 
-**Fix.** [real-disks](../real-disks.md) has the measurements, both fixes and their costs.
+**Fix.** [real-disks](../real-disks.md) has the measurements, both fixes, three smaller ones and their costs. Two new seeds then gave 1.58 and 1.56 times v0.7.0, without a stall.
 
 **Test.** `TestDiskWithLargeReadsIsMeasured`, `TestLongReplicaTakesSeveralPiecesOfASlab`, `TestLoadFindsARangeInSeveralPieces`.
 
