@@ -14,8 +14,8 @@ const (
 	discoverySeconds = 10
 	// Lending begins after minOverloadSeconds.
 	minOverloadSeconds = 30
-	// It pauses after as long as the overload had lasted, within these bounds, until the cluster is full again.
-	minLeaseSeconds, maxLeaseSeconds                        = 300, 2 * 3600
+	// It pauses after as long as the overload had lasted, or maxLeaseSeconds, until the cluster is full again.
+	maxLeaseSeconds                                         = 2 * 3600
 	lendingTimeConstantSeconds, turnoverTimeConstantSeconds = 10, 120
 )
 
@@ -68,7 +68,7 @@ func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction
 	if l.refusalRate <= minRefusedShare*l.attemptRate {
 		l.overloadSeconds = max(0, l.overloadSeconds-elapsed*headroom/limit)
 	} else if l.overloadSeconds += elapsed; headroom < neededHeadroom {
-		l.leaseSeconds = min(max(l.overloadSeconds, minLeaseSeconds), maxLeaseSeconds)
+		l.leaseSeconds = min(l.overloadSeconds, maxLeaseSeconds)
 	}
 	var target float64
 	if l.getPaybackSeconds() > 0 && departureShare > 0 {

@@ -46,7 +46,7 @@ func TestLentShareFollowsTheUsefulCopiesAndTheExcessDemand(t *testing.T) {
 }
 
 func TestNewPlannerLendsOnlyTheExcessOfAnAudienceThatItFinds(t *testing.T) {
-	audience := lendingAudience{load: 1, admittedLoad: 0.005}
+	audience := lendingAudience{lending: lending{overloadSeconds: 600}, load: 1, admittedLoad: 0.005}
 	audience.run(100, 1.2, 1)
 	require.InDelta(t, 0.2, audience.share, 0.04)
 }
@@ -66,6 +66,15 @@ func TestLendingEndsWithTheOverloadDespiteRetries(t *testing.T) {
 		audience.run(recoverySeconds, 0.8, 1)
 		require.InDelta(t, 0, audience.run(600, 0.8, 1), 1e-3, "retry_fraction=%v", retryFraction)
 	}
+}
+
+func TestRetriesProlongAShortOverloadByAtMostItsLength(t *testing.T) {
+	audience := lendingAudience{retryFraction: 0.9}
+	audience.run(2000, 0.75, 1)
+	audience.run(80, 4, 1)
+	require.Greater(t, audience.share, 0.3)
+	audience.run(150, 0.75, 1)
+	require.Less(t, audience.share, 0.01)
 }
 
 func TestIdleHoursResetThePaybackTime(t *testing.T) {

@@ -44,8 +44,9 @@ type Config struct {
 	IsRecovering func() bool
 }
 
-// restorationHoldTime bridges the gaps between the copies of a repair or a drain, so that it preempts a fill only once.
-const restorationHoldTime = 15 * time.Second
+// restorationHoldTime is several times as long as a copy takes on busy disks, so that frequent small repairs
+// discard little of a fill.
+const restorationHoldTime = 3 * time.Minute
 
 var noRoomObstacle = fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*replica.SpareFraction)
 
