@@ -40,7 +40,7 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 }
 
 func (g *gateway) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := g.node.NewHTTPServer(response.AddDeadlines(handler))
+	server := g.node.NewHTTPServer(shareTrailer(response.AddDeadlines(handler)))
 	// The deadline of a stream has no effect while its connection is blocked.
 	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: time.Minute}
 	server.ConnContext = response.AddConnection
@@ -52,6 +52,16 @@ func (g *gateway) serveHTTP(ctx context.Context, listener net.Listener, handler 
 		}
 		server.TLSConfig = g.newTLSConfig()
 		return server.ServeTLS(limited, "", "")
+	})
+}
+
+// shareTrailer must precede every copy of a request. net/http gives an unannounced trailer only to the original, unless they share a map.
+func shareTrailer(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Trailer == nil && len(request.TransferEncoding) > 0 {
+			request.Trailer = http.Header{}
+		}
+		next.ServeHTTP(writer, request)
 	})
 }
 

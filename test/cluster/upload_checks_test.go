@@ -31,10 +31,30 @@ func (h harness) sendResumable(t *testing.T, id string, content []byte, creation
 }
 
 func (h harness) putWithTrailer(t *testing.T, id string, content []byte, digest string) response {
-	request, err := http.NewRequest(http.MethodPut, h.gateway+"/v1/videos/"+id+"?segment_bytes=10000", io.MultiReader(bytes.NewReader(content)))
+	return h.putChunks(t, id, io.MultiReader(bytes.NewReader(content)), digest, http.Header{api.DigestHeader: {digest}})
+}
+
+// lateTrailer is an empty reader that sets the digest after the request's header has been sent.
+type lateTrailer struct {
+	fields http.Header
+	digest string
+}
+
+func (l lateTrailer) Read([]byte) (int, error) {
+	l.fields.Set(api.DigestHeader, l.digest)
+	return 0, io.EOF
+}
+
+func (h harness) putWithUnannouncedTrailer(t *testing.T, id string, content []byte, digest string) response {
+	trailer := lateTrailer{http.Header{}, digest}
+	return h.putChunks(t, id, io.MultiReader(bytes.NewReader(content), trailer), digest, trailer.fields)
+}
+
+func (h harness) putChunks(t *testing.T, id string, content io.Reader, idempotencyKey string, trailer http.Header) response {
+	request, err := http.NewRequest(http.MethodPut, h.gateway+"/v1/videos/"+id+"?segment_bytes=10000", content)
 	require.NoError(t, err)
-	request.Header = http.Header{"Authorization": {"Bearer " + h.Token}, api.IdempotencyKeyHeader: {digest}}
-	request.Trailer = http.Header{api.DigestHeader: {digest}}
+	request.Header = http.Header{"Authorization": {"Bearer " + h.Token}, api.IdempotencyKeyHeader: {idempotencyKey}}
+	request.Trailer = trailer
 	received, err := httpClient.Do(request)
 	require.NoError(t, err)
 	defer received.Body.Close()
@@ -60,6 +80,7 @@ func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 		"subtitles": {[]byte("WEBVTT\n"), put("/tracks/de.vtt", api.DigestHeader)},
 		"rendition": {append(bytes.Clone(media.GenerateDemo()), "\x00\x00\x00\x08free"...), put("/tracks/main.mp4", api.DigestHeader)},
 		"trailer":   {generateContent(6, 1000), h.putWithTrailer},
+		"late":      {generateContent(10, 1000), h.putWithUnannouncedTrailer},
 		"suffix": {generateContent(9, 1000), func(t *testing.T, id string, content []byte, digest string) response {
 			sum, err := base64.StdEncoding.DecodeString(strings.TrimSuffix(digest[strings.Index(digest, "sha-256=:")+len("sha-256=:"):], ":"))
 			require.NoError(t, err)
