@@ -202,6 +202,16 @@ func testPurgeReachesRestoredVersions(t *testing.T, f *exportFixture) {
 		require.NoError(t, err)
 		require.Len(t, list.Versions, expectedCount, id)
 	}
+
+	f.source.requireSuccess(t, "purge", "unpurged")
+	f.mirror("0 failed")
+	f.source.requireSuccess(t, "delete", "unpurged")
+	f.repeatRestore("--replace")
+	_, err = f.target.client.UndeleteVideo(t.Context(), "unpurged", "")
+	require.NoError(t, err)
+	list, err = f.target.client.ListVersions(t.Context(), "unpurged")
+	require.NoError(t, err)
+	require.Len(t, list.Versions, 1, "a purge has preceded the delete")
 }
 
 func testUnstoredVideoLeavesNoAvailability(t *testing.T, f *exportFixture) {

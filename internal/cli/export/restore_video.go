@@ -38,8 +38,12 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 		return outcomeFailed, err
 	}
 	v := &videoRestore{Restore: r, exported: exported, stored: stored, applied: restrictions.Restored}
-	result, err := v.applyRecord(ctx, &restrictions, command.WasDeleted(lookupErr))
+	// A delete moves the retained versions to the trash, and a replacement retains another one.
 	hasPurged, purgeErr := v.purgeVersions(ctx)
+	result, err := v.applyRecord(ctx, &restrictions, command.WasDeleted(lookupErr))
+	if v.stored != stored && purgeErr == nil {
+		_, purgeErr = v.purgeVersions(ctx)
+	}
 	switch {
 	case purgeErr != nil && result == outcomeFailed:
 		return outcomeFailed, errors.Join(err, purgeErr)
