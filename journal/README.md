@@ -178,7 +178,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [capacity-margins](capacity-margins.md): Background work at the admission limit, and the final trials.
 - [adaptive-players](adaptive-players.md): Players that choose their rung, calibrated against real ones.
 - [byte-path-baseline](byte-path-baseline.md): Replicas and fragments at their real size, against an nginx proxy.
-- [peak-on-machines](peak-on-machines.md): The peak with default settings on 225 and 1,800 servers.
+- [peak-on-machines](peak-on-machines.md): The peak with default settings on 225 and 1,800 servers, with and without flash.
 - [where-the-time-goes](where-the-time-goes.md): The limit of 225 servers, and what stands in its way.
 - [library-on-machines](library-on-machines.md): Ladders with read replicas on capped disks and on 1,800 servers.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.

@@ -172,3 +172,56 @@ It does. 70 VMs with 268 cores ran `f539a618` once, with 7,200 videos and 15,000
 
 - A restarted zone took up to 25 s to return, because 45 nodes shared 3 cores for their handshakes with 100 gateways. After the power loss, that exceeded the repair delay and began 233 repairs. The full size gets 18 nodes on 6 cores.
 - A node that is not ready refuses the handshakes of readers, and logs that as a warning: 123,000 lines in this run.
+
+### The same eighth after the changes of replicas and reads
+
+The fill of replicas, the choice of reads and the moves changed before the full size ran, so the eighth ran again, with `5ec3ae31` and the changes up to `5d210c10` before they were rebased.
+It passed with a p99 start of 0.56 to 0.68 s, and without a refusal or a stall, although steal time averaged 15% on storage machines, 17% on gateways and 24% on generators.
+`--extra-copy-fraction 0.73` gave 54.8% of the library after the set-up, and 51.5% at the end.
+
+## 1,800 servers without flash: passed, with 33 refusals
+
+247 VMs with 1,696 cores ran `library-full-peak-memory.yaml` once, with `6fa78c5a`: 100 storage machines and 40 generators of 6 cores, and 100 gateways, 5 members and 2 controllers of 8.
+The gateways logged each refusal, and the controllers got [one fix](bugs/fill_limit_ignores_shards.md) during the set-up. The settings were the defaults, with the scaled memory caps and `--extra-copy-fraction 0.715`.
+
+| Window | Viewers | Median; p99 start, s | p99 seek, s | Refused | Stalled |
+| --- | --- | --- | --- | --- | --- |
+| Premiere of 50,000 | 30,400 on average | 0.16; 0.54 | | **22** | 0 |
+| Paused server | 309,500 | 0.34; 0.82 | 0.58 | 0 | 0 |
+| Power loss of 18 servers, for 40 s | 317,000 | 0.33; 0.84 | 0.61 | 0 | 0 |
+| Killed gateway | 325,200 | 0.33; 0.88 | 0.62 | 0 | 0 |
+| Killed controller | 333,900 | 0.31; 0.80 | 0.56 | 0 | 5 |
+| Restarted zone of 90 servers | 343,600 | 0.33; 0.88 | 0.62 | **10**, one of them in the premiere | 1 |
+| Killed metadata leader | 349,400 | 0.33; 0.83 | 0.58 | **1** | 0 |
+| Peak | **349,903** | 0.34; 0.91 | 0.66 | **1** | 3 |
+
+Every window met the scenario's limits, and all 37.6 million segments were correct. Nine viewers stalled, for 6.9 s in all. The generators' scheduling lag had a p99 of 4 ms.
+The disks were 79% busy with playback, admission at most 86% used, and the replicas took 45% of the library's stored bytes, where 55% are free. [The table](where-the-time-goes.md#1800-servers-without-flash-6fa78c5a) shows where the time went.
+
+**The target of no refusal was missed** by 33 of 633,166 starts, and 2 more in the warm-up. The cluster had headroom for each of them.
+
+| Refusals | Cause | State |
+| --- | --- | --- |
+| 21, in the premiere's first second | [The plan had no budget for the premiere.](bugs/premiere_lacks_budget_in_large_cluster.md) That probably explains 12 of the earlier 13 too. | Fixed in `36be4936`, which has not run on many machines |
+| 12, all on one gateway | [Its segments were late, and it refused starts that others could have taken.](bugs/peak_refuses_a_few_starts.md) | Open |
+| 2, in the warm-up | [A gateway's share of a cold video is under two starts.](bugs/peak_refuses_a_few_starts.md) | Open |
+
+No start was refused after the controller's kill, where the earlier run had one.
+
+| Role | Steal time: median; 90%; worst | Busiest process: cores; GB; descriptors |
+| --- | --- | --- |
+| Storage | 2; 8; 18% | 0.07; 0.1; 1,500 |
+| Gateway | 2; 6; 18% | 2.1; 2.5; 5,200 |
+| Generator | 3; 8; 22% | |
+| Member | 2; 8; 8% | 2.5; 3.1; 2,400 |
+| Controller | 3% | 2.0; 2.5; 4,400 |
+
+**No earlier build ran this scenario,** so the result shows what the product does, and no gain. Against the failed run on 600 servers, gateways had 8 cores instead of 5 and a least-requests balancer. Against the run with flash, storage machines had 18 servers instead of 22.
+
+### What went wrong, and leads
+
+- The set-up took 16 minutes instead of 9. No replica was built in its first 4 minutes, so the benchmark gave up and was started again. Measuring the disks took 1 minute. The first ranking then took 90 s, for an unknown reason, on a controller with 23% steal time.
+  For 100 s more, 65,000 tasks ended without a copy. They probably stored each version's runs, without which the ranking has no load.
+- When the controllers were replaced, the new leader reported a budget of 0 for some seconds, and the benchmark took the replicas for complete at a quarter of their bytes. The rest of the set-up was done by its single steps, so only the audit after the trial checked the budget.
+- The controller had ranked for the VMs' disks. When the load began, it had assigned 58% of the memory that it assigned 2 minutes later, and 55,000 to 70,000 changes of replicas stayed queued through the trial.
+- `playback.viewers` in the status fell to 306,000 while 350,000 played. The eighths showed 40,000 for 44,000. That was not investigated.

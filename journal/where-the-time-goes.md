@@ -108,3 +108,15 @@ A median segment took 88 ms, against 24 on 225 servers with equally busy disks. 
 | Play through the faults | 195.4 viewers for each disk, as offered | 425 by the bandwidth for played bytes that no cache held; admission was at most 89% used | Disks 80; 86; 91% busy. Start 0.09 s, slowest 1% 0.50 s. Segment 0.02 and 0.57 s. | Of 21.7 ms for a played segment: 9.4 played bytes, 2.3 discarded, 2.4 never requested, 2.0 positioning, 1.2 hiccups, 4.4 idle or background. Gateways: 16% computing, 16% sending, 12% steal, 56% idle. | More work: the busiest tenth of the disks read 8% more bytes than the mean. |
 
 The disks are the only resource near its limit. They were 91 to 95% busy for about 10 s after the power loss and after the zone's restart, when the viewers of the lost replicas read new windows from fragments.
+
+## 1,800 servers without flash, `6fa78c5a`
+
+[The run](peak-on-machines.md#1800-servers-without-flash-passed-with-33-refusals) passed every window. Its set-up had 20 of the 100 gateways.
+
+| Phase | Measured | Limit, counted as above | Half; 90%; last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Upload 72,001 videos | 98 s | 53 s, by the gateways | 94; 95; 98 s | Storage: 46% computing, 9% sending, 12% on disk, 4% steal, 29% idle. Members: 35, 19, 11, 6 and 29%. Gateways: 41% idle. | No tail |
+| Build 565,000 replicas | 773 s: 250 before the first copy, 330 at up to 600 a second, and the rest at up to 2,700 | 130 s, by the storage machines in the fast part | 763; 768; 773 s | In the slow part, storage machines were 70% idle, and [copies waited for the limit on transactions](bugs/fill_limit_ignores_shards.md). In the fast part, storage: 40, 23, 2, 5 and 31%; members: 42, 18, 9, 1 and 31%. | No tail. All waited for the controller. |
+| Play through the faults | 194.4 viewers for each disk, as offered | 430 by the bandwidth for played bytes that no cache held; admission was at most 86% used | Disks 80; 82; 85% busy. Start 0.33 s, slowest 1% 0.86 s. Seek: slowest 1% 0.60 s. Segment 0.09 and 0.70 s. | Of 21.8 ms for a played segment: 9.3 played bytes, 2.3 discarded, 2.2 never requested, 2.4 positioning, 1.3 hiccups, 4.5 idle or background. Gateways: 20% computing, 19% sending, 3% steal, 58% idle. Storage: 11, 19, 4 and 66%. | The busiest tenth of the disks read 4% more bytes than the mean. One gateway was late for a cause of its own. |
+
+A played segment costs a disk the same 17.3 ms as on 225 servers, so nothing on the disks grows with the size. A median segment again took about 90 ms, against 18 and 39 on 225 servers, and the cause is still not traced.

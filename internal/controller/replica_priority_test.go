@@ -69,10 +69,12 @@ func (o blockingObserver) SetPlacement(placement *video.Placement) {
 
 func TestReplicasLeaveTheCatalogToOtherWrites(t *testing.T) {
 	t.Parallel()
-	c := startFakeCluster(t, 13, 1)
+	const shardCount = 2
+	const maxEditCount = shardCount * mover.ReplicaEditsPerShard
+	c := startFakeCluster(t, 13, shardCount)
 	var records []*video.Record
 	require.NoError(t, backup.LoadRecords(t.Context(), c.catalog, func(yield func(*video.Record) bool) {
-		for index := range mover.ReplicaEditsPerShard + 8 {
+		for index := range maxEditCount + 8 {
 			records = append(records, catalogtest.NewRecord(fmt.Sprint("video-", index), 1))
 			if c.writeFiles(records[index]); !yield(records[index]) {
 				return
@@ -91,9 +93,9 @@ func TestReplicasLeaveTheCatalogToOtherWrites(t *testing.T) {
 		})
 	}
 	c.waitUntil(func(t *assert.CollectT) {
-		assert.GreaterOrEqual(t, observer.blockedCount.Load(), int64(mover.ReplicaEditsPerShard))
+		assert.GreaterOrEqual(t, observer.blockedCount.Load(), int64(maxEditCount))
 	})
 	repair := mover.Job{Purpose: mover.PurposeRepair, Placement: repaired, Target: video.Copy{Node: 13, ID: video.NewCopyID()}}
 	require.NoError(t, copier.CreateCopy(t.Context(), repair))
-	require.EqualValues(t, mover.ReplicaEditsPerShard, observer.blockedCount.Load())
+	require.EqualValues(t, maxEditCount, observer.blockedCount.Load())
 }
