@@ -83,6 +83,8 @@ Two linear equations then give each node its share of each class, such that its 
 **What remains.** Without view counts or bitrate shares, the prior gives the dense class 30% of the bytes and only 38% of the load, which cannot level a ratio of 2 in speed. Below the admission limit, at 93% mean utilization, the CDN's fast disks were still 8 points less busy.
 After two minutes of traffic the same ranking said 37% and 63%, so a fill that lasts longer than the benchmark's does better (not measured).
 
+An idle node keeps its last model if the new one is 25% faster, because a cache may have served it. A disk that recovers from a slowdown on an idle cluster therefore counts as slow until it is 5% busy, and may lose replicas meanwhile (by reading the code; not tried).
+
 ## Window length
 
 The positioning time in `ComputeWindowLength` was multiplied by a factor, on copies of one cluster below its limit. A factor of 2 makes windows up to 1.4 times as long.
