@@ -75,6 +75,7 @@ where the new one had 7.6 and 11.0. The scenario now warms up for 3 minutes, and
 | Before `20fb38bd` | 1 | In minute 8 | 39 viewers stalled in minute 12, when uploads to other clusters took its cores. |
 | `77133352` | 2 | In minute 10 | No stall |
 | `45ef86c8` | 9621 | Not in 11 minutes | It had 161 and was rising, with no refusal since minute 8. No stall. |
+| `a3c13096` | 9622 | Not in 8 minutes | It had 153, without a stall. Its shorter leases left it 4.7 GB, where the previous row had 12.7. |
 
 While half is lent, the disks build 35 to 43 MB/s, of the 58 that their idle 59% allow.
 
