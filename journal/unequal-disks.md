@@ -67,6 +67,7 @@ Each trial ran once, with a scheduling lag of at most 5 ms. The CDN's two builds
 The CDN missed the target of 5 points by 0.4. Equal disks gained nothing: the library took 22.1 ms before.
 
 Ten more trials of those comparisons timed out before they had measured anything, because their set-ups took longer than expected. One of the long videos on the final code is void: its lag was 58 ms, and 4.7% of its viewers stalled. Its generations were 1.7 points apart.
+Repeated on 8 idle cores at `48b2d876`, with the same seed and a lag of 1 ms, nobody stalled and 147.1 viewers played. The generations were 0.927, 0.946 and 0.893 busy, from the fastest, which misses the target by 0.3 points.
 
 ## Density classes
 
