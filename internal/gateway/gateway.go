@@ -253,7 +253,8 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		PlaybackPathLifetime: config.PlaybackPathLifetime, StreamLifetime: config.StreamLifetime, Policy: config.Policy,
 		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: downloads, Metrics: registerer, MPDMemoryBytes: limits.mpds,
 		Sender: sender, Forwarder: g.forwarder,
-		GetSigningKeys: func() signing.Keys { return g.secrets.Load().SigningKeys },
+		GetSigningKeys:  func() signing.Keys { return g.secrets.Load().SigningKeys },
+		GetAcceptedKeys: func() signing.Keys { return g.secrets.Load().AcceptedKeys },
 	})
 	g.metrics, g.responder = newMetrics(registerer), httpio.NewResponder(g.registry, process.Logger, registerer)
 	g.videos = service.New(service.Config{

@@ -74,10 +74,10 @@ func (g *gateway) serveForwarded(writer http.ResponseWriter, request *http.Reque
 func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.Monitor {
 	const probeProcedure control.Procedure[readiness.ProbeRequest, readiness.Condition] = "/vodstore.v1.Gateway/ProbeCondition"
 	gauge := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
-		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata, spool, isolated or cpu.",
+		Name: "unready", Help: "1 while the gateway leaves its traffic to others, by fault: storage, metadata, spool, signing_key, isolated or cpu.",
 	}, []string{"fault"})
 	setGauge := func(current readiness.Fault) {
-		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultSpool, readiness.FaultIsolated, readiness.FaultCPU} {
+		for _, fault := range []readiness.Fault{readiness.FaultStorage, readiness.FaultMetadata, readiness.FaultSpool, readiness.FaultSigningKey, readiness.FaultIsolated, readiness.FaultCPU} {
 			if series := gauge.WithLabelValues(string(fault)); fault == current {
 				series.Set(1)
 			} else {
@@ -87,10 +87,11 @@ func (g *gateway) newReadinessMonitor(metrics prometheus.Registerer) *readiness.
 	}
 	setGauge("")
 	monitor := &readiness.Monitor{Config: readiness.Config{
-		Name:        g.node.Name,
-		ListNodes:   func() []cluster.Node { return g.registry.Load().Nodes },
-		HasMetadata: g.versions.Takedowns.IsCatalogReachable,
-		IsSpoolHung: g.spoolHangs.IsHung,
+		Name:            g.node.Name,
+		ListNodes:       func() []cluster.Node { return g.registry.Load().Nodes },
+		HasMetadata:     g.versions.Takedowns.IsCatalogReachable,
+		IsSpoolHung:     g.spoolHangs.IsHung,
+		LacksSigningKey: func() bool { return len(g.secrets.Load().AcceptedKeys) == 0 },
 		PingStorage: func(ctx context.Context, id video.NodeID) error {
 			_, err := control.Ping.Query(ctx, g.reader.Query, id, &control.Empty{})
 			if errors.Is(err, transport.ErrQueryUnsupported) && !g.reader.GetServerState(id).Suspected {

@@ -48,7 +48,7 @@ func TestPlaybackAndReadinessWaitForConnectionsAndTheClock(t *testing.T) {
 		Client: peer.Client(), ReadWallClock: time.Now, ListAddresses: func(context.Context) []string { return []string{peer.Listener.Addr().String()} },
 	})
 	g.spoolHangs.Directory = spool.Directory(os.TempDir()) // The probes outlast the test's own directory.
-	g.outage.readiness = &readiness.Monitor{Config: readiness.Config{ListNodes: func() []cluster.Node { return nil }, HasMetadata: func(time.Duration) bool { return true }, IsSpoolHung: g.spoolHangs.IsHung, GetCPUTime: getCPUTime}}
+	g.outage.readiness = &readiness.Monitor{Config: readiness.Config{ListNodes: func() []cluster.Node { return nil }, HasMetadata: func(time.Duration) bool { return true }, IsSpoolHung: g.spoolHangs.IsHung, LacksSigningKey: func() bool { return false }, GetCPUTime: getCPUTime}}
 	g.setNodes([]cluster.Node{{ID: 1, Role: cluster.RoleStorage, Address: transporttest.StartServer(t, credentials, idleStorage{})}})
 	require.False(t, g.node.Ready.Load())
 	ctx, cancel := context.WithCancel(t.Context())

@@ -26,7 +26,9 @@ func TestSecretsAndAuditLog(t *testing.T) {
 	t.Run("a removed signing key is refused without a valid replacement", func(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(h.CredentialsDirectory, credentials.SigningKeysFile), []byte("too-short\n"), 0o600))
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			h.get(t, record.PlaybackPath).requireStatus(t, http.StatusForbidden)
+			refusal := h.get(t, record.PlaybackPath)
+			refusal.requireStatus(t, http.StatusServiceUnavailable)
+			require.Contains(t, string(refusal.body), "has no valid key")
 			require.Contains(t, string(h.get(t, "/v1/health").body), "1 gateway cannot reload its secrets")
 		}, waitTimeout/3, pollInterval)
 	})

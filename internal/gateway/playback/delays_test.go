@@ -21,7 +21,7 @@ func TestFailureIsAStallOnlyWithoutABuffer(t *testing.T) {
 	keys, reference := signing.Keys{"key"}, video.Reference{ID: "film", Version: video.Version{1}}
 	target := PathPrefix + "film/" + reference.Version.String() + "/" + keys.Sign(signing.Claims{Reference: reference, ExpiresAt: time.Now().Add(time.Hour)}) + "/0/0.bin"
 	for buffer, expected := range map[time.Duration]api.DelayKind{0: api.DelayStall, time.Hour: api.DelaySlow} {
-		server := &Server{Config: Config{GetSigningKeys: func() signing.Keys { return keys }}, metrics: &metrics{delays: delays.NewLog()}}
+		server := &Server{Config: Config{GetAcceptedKeys: func() signing.Keys { return keys }}, metrics: &metrics{delays: delays.NewLog()}}
 		stream := &streamRequest{server: server, request: httptest.NewRequest(http.MethodGet, target, nil), resource: hls.Resource{Kind: hls.KindSegment}, arrivedAt: time.Now()}
 		stream.timing.PlayedAt = stream.arrivedAt.Add(buffer)
 		stream.recordDelay(stream.arrivedAt, &model.ReadDelay{}, errors.New("injected failure"))

@@ -99,13 +99,13 @@ func (s *Server) verifyDirectLink(link *directLink, now time.Time) (signing.Clai
 	var err error
 	token, imagesToken, isOfTrack := strings.Cut(link.token, ".")
 	if isOfTrack {
-		claims, err = s.GetSigningKeys().Verify(imagesToken, link.getImagesReference(token), now)
+		claims, err = s.GetAcceptedKeys().Verify(imagesToken, link.getImagesReference(token), now)
 	}
 	if isSprite := isOfTrack && link.linkType == api.LinkFile && strings.HasPrefix(mime.TypeByExtension(path.Ext(link.name)), "image/"); err == nil && !isSprite {
-		claims, err = s.GetSigningKeys().Verify(token, link.getSignedReference(), now)
+		claims, err = s.GetAcceptedKeys().Verify(token, link.getSignedReference(), now)
 	}
 	if err != nil {
-		return claims, api.NewProblem(http.StatusForbidden, "%s", err)
+		return claims, newTokenProblem(err)
 	}
 	claims.ID = link.id
 	return claims, nil

@@ -25,7 +25,8 @@ import (
 
 func newLinkServer(t *testing.T) *Server {
 	store := memoryetcd.Start(t, 1).Connect()
-	return &Server{Config: Config{Catalog: store, GetSigningKeys: func() signing.Keys { return signing.Keys{"key"} }}, files: newFileAccess(store, nil)}
+	getKeys := func() signing.Keys { return signing.Keys{"key"} }
+	return &Server{Config: Config{Catalog: store, GetSigningKeys: getKeys, GetAcceptedKeys: getKeys}, files: newFileAccess(store, nil)}
 }
 
 func commitPublicVersion(t *testing.T, server *Server) *video.Record {
@@ -88,7 +89,7 @@ func TestOnlyTakedownEndsOpenFileLink(t *testing.T) {
 		}))
 		requireStatus(http.StatusNotFound, http.MethodHead, record)
 		requireStatus(http.StatusNoContent, http.MethodHead, replacement)
-		server.GetSigningKeys = func() signing.Keys { return signing.Keys{"other"} }
+		server.GetAcceptedKeys = func() signing.Keys { return signing.Keys{"other"} }
 		requireStatus(http.StatusForbidden, http.MethodHead, replacement)
 	})
 }

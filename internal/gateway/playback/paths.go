@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -98,7 +99,7 @@ func (s *Server) verifyToken(token string, reference video.Reference, now time.T
 		}
 		token, signed = rest, bindOrigin(reference.ID, reference.Version, version)
 	}
-	claims, err := s.GetSigningKeys().Verify(token, signed, now)
+	claims, err := s.GetAcceptedKeys().Verify(token, signed, now)
 	claims.ID = reference.ID
 	return claims, err
 }
@@ -110,9 +111,17 @@ func (s *Server) verifyPath(path string, now time.Time) (claims signing.Claims, 
 		claims, err = s.verifyToken(token, reference, now)
 	}
 	if err != nil {
-		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)
+		return claims, "", newTokenProblem(err)
 	}
 	return claims, resourcePath, nil
+}
+
+// newTokenProblem lets a player repeat its request on another gateway if this one has no key.
+func newTokenProblem(err error) error {
+	if errors.Is(err, signing.ErrNoKey) {
+		return api.NewProblem(http.StatusServiceUnavailable, "%s", err)
+	}
+	return api.NewProblem(http.StatusForbidden, "%s", err)
 }
 
 // checkUnambiguous refuses a path that a cache could divide into token and resource differently than the gateway,

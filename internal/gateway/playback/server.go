@@ -45,6 +45,8 @@ type Config struct {
 	Downloads      *download.Pool
 	Metrics        prometheus.Registerer
 	GetSigningKeys func() signing.Keys
+	// GetAcceptedKeys returns the keys that verify tokens, of which there may be none.
+	GetAcceptedKeys func() signing.Keys
 }
 
 // Server is safe for concurrent use.

@@ -68,6 +68,8 @@ func (m *Monitor) compareWithPeers(ctx context.Context, own Condition, storage [
 		return FaultStorage
 	case own.IsSpoolHung:
 		return FaultSpool
+	case own.LacksSigningKey:
+		return FaultSigningKey
 	}
 	return FaultMetadata
 }

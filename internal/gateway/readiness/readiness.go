@@ -40,11 +40,12 @@ type Fault string
 
 // The faults.
 const (
-	FaultStorage  Fault = "storage"  // It is slow, or reaches too few storage nodes.
-	FaultMetadata Fault = "metadata" // It reaches no majority of a shard.
-	FaultIsolated Fault = "isolated" // It reaches neither a storage node nor another gateway.
-	FaultSpool    Fault = "spool"    // The disk of its spool directory hangs.
-	FaultCPU      Fault = "cpu"      // It is starved of CPU time.
+	FaultStorage    Fault = "storage"     // It is slow, or reaches too few storage nodes.
+	FaultMetadata   Fault = "metadata"    // It reaches no majority of a shard.
+	FaultIsolated   Fault = "isolated"    // It reaches neither a storage node nor another gateway.
+	FaultSpool      Fault = "spool"       // The disk of its spool directory hangs.
+	FaultSigningKey Fault = "signing_key" // It can verify no token.
+	FaultCPU        Fault = "cpu"         // It is starved of CPU time.
 )
 
 // Config holds the dependencies of a Monitor.
@@ -57,6 +58,8 @@ type Config struct {
 	HasMetadata func(maxAge time.Duration) bool
 	// IsSpoolHung reports whether the operations of --spool-dir block.
 	IsSpoolHung func() bool
+	// LacksSigningKey reports whether the signing-keys file has no valid key.
+	LacksSigningKey func() bool
 	// ProbePeer calls Monitor.ServeProbe of another gateway.
 	ProbePeer func(ctx context.Context, address string, request *ProbeRequest) (*Condition, error)
 	// IsHostReachable reports whether the kernel at address accepts or refuses a connection, as it does for a paused or dead process.
@@ -74,11 +77,11 @@ type ProbeRequest struct {
 }
 
 // Condition is the result of one probe.
-type Condition struct{ IsReady, HasStorage, HasMetadata, IsSpoolHung bool }
+type Condition struct{ IsReady, HasStorage, HasMetadata, IsSpoolHung, LacksSigningKey bool }
 
 // isBetterThan is a strict partial order, so the best gateway has no better one.
 func (c Condition) isBetterThan(other Condition) bool {
-	hasOwnFault := !c.HasStorage && other.HasStorage || !c.HasMetadata && other.HasMetadata || c.IsSpoolHung && !other.IsSpoolHung
+	hasOwnFault := !c.HasStorage && other.HasStorage || !c.HasMetadata && other.HasMetadata || c.IsSpoolHung && !other.IsSpoolHung || c.LacksSigningKey && !other.LacksSigningKey
 	other.IsReady = true
 	return c.IsReady && !hasOwnFault && c != other
 }
@@ -105,7 +108,7 @@ func (m *Monitor) ServeProbe(ctx context.Context, request *ProbeRequest) (*Condi
 		maxDelay, isLate = maxDelayForStarved, func() bool { return m.isWakeupOverdue(maxWakeupDelay) || m.isLastWakeupLate() }
 	}
 	hasStorage := m.pingNodes(ctx, request.NodeIDs[:min(len(request.NodeIDs), probedNodeCount)], time.Now().Add(maxDelay))
-	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge), IsSpoolHung: m.IsSpoolHung()}, nil
+	return &Condition{IsReady: m.isReady.Load(), HasStorage: hasStorage && !isLate(), HasMetadata: m.HasMetadata(maxPeerPollAge), IsSpoolHung: m.IsSpoolHung(), LacksSigningKey: m.LacksSigningKey()}, nil
 }
 
 // Run begins when the gateway is ready, and lasts until ctx ends. A gateway without a fault calls no other.
@@ -171,8 +174,8 @@ func (m *Monitor) isLate() bool {
 // runProbe also starts a comparison if one is due.
 func (m *Monitor) runProbe(ctx context.Context, state *faultState, dueAt time.Time) {
 	storage := drawNodes(m.ListNodes(), probedNodeCount, func(node *cluster.Node) bool { return node.Role == cluster.RoleStorage && !node.IsLeaving() })
-	own := Condition{HasStorage: m.pingNodes(ctx, listIDs(storage), dueAt.Add(maxOwnDelay)), HasMetadata: m.HasMetadata(maxOwnPollAge), IsSpoolHung: m.IsSpoolHung()}
-	hasFailed := !own.HasStorage || !own.HasMetadata || own.IsSpoolHung
+	own := Condition{HasStorage: m.pingNodes(ctx, listIDs(storage), dueAt.Add(maxOwnDelay)), HasMetadata: m.HasMetadata(maxOwnPollAge), IsSpoolHung: m.IsSpoolHung(), LacksSigningKey: m.LacksSigningKey()}
+	hasFailed := !own.HasStorage || !own.HasMetadata || own.IsSpoolHung || own.LacksSigningKey
 	if state.recordProbe(hasFailed); hasFailed && state.needsComparison(own) {
 		comparison := make(chan Fault, 1)
 		state.comparison, state.comparedCondition, state.comparedAt = comparison, own, time.Now()

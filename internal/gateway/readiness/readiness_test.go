@@ -23,7 +23,7 @@ type fault struct {
 	throttlePeriod                      time.Duration // The process runs only at the multiples of this time.
 	isOverloaded                        bool          // It uses a whole processor.
 	isDead, lacksMetadata, lacksStorage bool
-	isSpoolHung                         bool
+	isSpoolHung, lacksSigningKey        bool
 	lacksZone                           bool // a third of the storage nodes
 }
 
@@ -79,8 +79,9 @@ func (s *site) newMonitor(index int, listNodes func() []cluster.Node) *Monitor {
 	}
 	return &Monitor{extendSleep: extendSleep, Config: Config{
 		Name: strconv.Itoa(index), ListNodes: listNodes,
-		HasMetadata: func(time.Duration) bool { return !s.getFault(index).lacksMetadata },
-		IsSpoolHung: func() bool { return s.getFault(index).isSpoolHung },
+		HasMetadata:     func(time.Duration) bool { return !s.getFault(index).lacksMetadata },
+		IsSpoolHung:     func() bool { return s.getFault(index).isSpoolHung },
+		LacksSigningKey: func() bool { return s.getFault(index).lacksSigningKey },
 		PingStorage: func(ctx context.Context, id video.NodeID) error {
 			if own := s.getFault(index); !wait.Sleep(ctx, own.roundTrip) || own.lacksStorage || own.lacksZone && id%3 == 0 {
 				return errNoAnswer
@@ -132,6 +133,7 @@ func (s *site) requireResultsAfter(t *testing.T, delay time.Duration, expected .
 func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 	for own, expected := range map[fault]Fault{
 		cutOff: FaultIsolated, {roundTrip: 800 * time.Millisecond}: FaultStorage, {lacksStorage: true}: FaultStorage, {lacksMetadata: true}: FaultMetadata, {isSpoolHung: true}: FaultSpool,
+		{lacksSigningKey: true}:                  FaultSigningKey,
 		{throttlePeriod: 100 * time.Millisecond}: FaultStorage, {throttlePeriod: 500 * time.Millisecond}: FaultCPU, {throttlePeriod: 2 * time.Second}: FaultCPU,
 		{throttlePeriod: 2 * time.Second, roundTrip: 2 * time.Second}: FaultCPU, {throttlePeriod: 2 * time.Second, roundTrip: 4 * time.Second}: FaultCPU,
 	} {
@@ -148,7 +150,7 @@ func TestGatewayWithAFaultOfItsOwnIsUnreadyWithinFiveSeconds(t *testing.T) {
 }
 
 func TestSharedFaultMakesNoGatewayUnready(t *testing.T) {
-	for _, shared := range []fault{{lacksStorage: true}, {lacksMetadata: true}, {lacksStorage: true, lacksMetadata: true}, {lacksZone: true}, {isSpoolHung: true},
+	for _, shared := range []fault{{lacksStorage: true}, {lacksMetadata: true}, {lacksStorage: true, lacksMetadata: true}, {lacksZone: true}, {isSpoolHung: true}, {lacksSigningKey: true},
 		{roundTrip: 1500 * time.Millisecond}, {throttlePeriod: 100 * time.Millisecond}, {throttlePeriod: 300 * time.Millisecond}, {throttlePeriod: time.Second},
 		{throttlePeriod: time.Second, roundTrip: time.Second, isOverloaded: true}} {
 		for gatewayCount := 1; gatewayCount <= 4; gatewayCount++ {

@@ -3,7 +3,6 @@ package secrets
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -18,15 +17,14 @@ import (
 // secretsReloadInterval is half of the time in which a removal applies.
 const secretsReloadInterval = time.Second
 
-// temporarySigningKeys replaces a file without a valid key, because every record has a signed path.
-var temporarySigningKeys = signing.Keys{rand.Text()}
-
 // Set is everything that an operator can rotate without a restart.
 type Set struct {
 	fullTokens, scopedTokens map[string]TokenHolder // by digest
-	SigningKeys              signing.Keys
-	Certificate              tls.Certificate
-	HasReloadError           bool
+	AcceptedKeys             signing.Keys           // empty while the file has no valid key
+	// SigningKeys are the last AcceptedKeys that were not empty. Every record has a signed path, which other gateways may accept.
+	SigningKeys    signing.Keys
+	Certificate    tls.Certificate
+	HasReloadError bool
 }
 
 // TokenHolder is the owner of an API token.
@@ -76,7 +74,10 @@ func (s *Store) readSecrets(loaded Set) (*Set, error) {
 	}
 	keys, keysErr := s.Credentials.ReadSecrets(credentials.SigningKeysFile)
 	if keysErr == nil || errors.Is(keysErr, credentials.ErrInvalidSecrets) {
-		loaded.SigningKeys = keys
+		loaded.AcceptedKeys = keys
+	}
+	if len(loaded.AcceptedKeys) > 0 {
+		loaded.SigningKeys = loaded.AcceptedKeys
 	}
 	var certificateErr error
 	if s.TLSCertificate != "" {
@@ -119,12 +120,12 @@ func (s Set) replaceEmptyFiles(previous, oldest *Set) *Set {
 	if len(s.scopedTokens) == 0 {
 		s.scopedTokens = previous.scopedTokens
 	}
-	for _, fallback := range []*Set{previous, oldest, {SigningKeys: temporarySigningKeys}} {
+	for _, fallback := range []*Set{previous, oldest} {
 		if len(s.fullTokens) == 0 {
 			s.fullTokens = fallback.fullTokens
 		}
-		if len(s.SigningKeys) == 0 {
-			s.SigningKeys = fallback.SigningKeys
+		if len(s.AcceptedKeys) == 0 {
+			s.AcceptedKeys = fallback.AcceptedKeys
 		}
 	}
 	return &s

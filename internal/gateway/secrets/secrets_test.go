@@ -68,11 +68,12 @@ func TestRemovalAppliesWithinTwoSecondsBesideAnInvalidLine(t *testing.T) {
 		require.Empty(t, actual.scopedTokens)
 		require.Len(t, actual.fullTokens, 1)
 		require.NotEqual(t, previous.fullTokens, actual.fullTokens)
-		require.EqualValues(t, []string{"new-secret-0123456789"}, actual.SigningKeys)
+		require.EqualValues(t, []string{"new-secret-0123456789"}, actual.AcceptedKeys)
 		require.True(t, actual.HasReloadError)
 
 		actual = replaceFiles("", 3*time.Second)
 		require.Empty(t, actual.fullTokens)
-		require.Equal(t, temporarySigningKeys, actual.SigningKeys)
+		require.Empty(t, actual.AcceptedKeys)
+		require.EqualValues(t, []string{"new-secret-0123456789"}, actual.SigningKeys)
 	})
 }

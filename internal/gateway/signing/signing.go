@@ -30,6 +30,7 @@ var encoding = base64.RawURLEncoding.Strict()
 var (
 	ErrInvalid = errors.New("the path's signature is invalid")
 	ErrExpired = errors.New("the path has expired")
+	ErrNoKey   = errors.New("the signing-keys file of this gateway has no valid key")
 )
 
 // Claims is what a token grants. A playback token has a zero Version, and its StreamID is the
@@ -64,6 +65,9 @@ func (k Keys) Sign(claims Claims) string {
 // Verify checks that token was issued for reference and is valid at now.
 func (k Keys) Verify(token string, reference video.Reference, now time.Time) (Claims, error) {
 	// The decoder skips newlines, so the length of the text is checked as well.
+	if len(k) == 0 {
+		return Claims{}, ErrNoKey
+	}
 	decoded, err := encoding.DecodeString(token)
 	if err != nil || len(token) != encoding.EncodedLen(len(decoded)) || len(decoded) != claimsBytes+signatureBytes {
 		return Claims{}, ErrInvalid
