@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -40,7 +42,14 @@ func TestProxyEndsOnlyTruncatedResponsesOfAStoredVideo(t *testing.T) {
 	tokenProxy := harness{Cluster: h.Cluster, gateway: h.StartProxyWithTokenCheck(t)}
 
 	t.Run("a viewer pauses within a miss", func(t *testing.T) {
-		truncated, paused := truncatingProxy.openResponses(t, truncatedPath), proxy.openResponses(t, segmentPath, linkPath)
+		h.uploadLargeFiles(t, "draft", unbufferedBytes)
+		h.uploadLargeFiles(t, "deleted", unbufferedBytes)
+		getPreviewSegment := func(id string) string {
+			return h.startStream(t, api.Video{PlaybackPath: h.getLinkPath(t, id, "preview=true")})[0]
+		}
+		truncated := slices.Concat(truncatingProxy.openResponses(t, truncatedPath), proxy.openResponses(t, getPreviewSegment("deleted")))
+		paused := proxy.openResponses(t, segmentPath, linkPath, getPreviewSegment("draft"))
+		h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
 		time.Sleep(22 * time.Second)
 		resumedAt := time.Now()
 		assertReadResult(t, truncated, io.ErrUnexpectedEOF)

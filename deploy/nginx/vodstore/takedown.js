@@ -35,12 +35,18 @@ function limitLifetime(request) {
     }
 }
 
+// isStorable tells whether a miss goes to the cache. Any other is read no faster than it is sent, so its gateway ends it.
+// A file link's X-Accel-Expires overrides its Cache-Control.
+function isStorable(request) {
+    const isStream = request.variables.vodstore_check_location === '/check-stream';
+    return !request.variables.vodstore_is_large && !(isStream && /no-store/.test(request.headersOut['Cache-Control']));
+}
+
 // startWatch is the header filter of the cached locations.
 function startWatch(request) {
     limitLifetime(request);
     const length = Number(request.headersOut['Content-Length']), cacheStatus = request.variables.upstream_cache_status;
-    if (request.method === 'GET' && request.status < 300 && length >= minWatchedBytes && cacheStatus &&
-        (cacheStatus === 'HIT' || !request.variables.vodstore_is_large)) {
+    if (request.method === 'GET' && request.status < 300 && length >= minWatchedBytes && cacheStatus && (cacheStatus === 'HIT' || isStorable(request))) {
         request.variables.vodstore_entity_tag = request.headersOut.ETag || '*';
         request.subrequest('/watch-response', {args: `length=${length}&cache=${cacheStatus}&age=${request.variables.request_time}`, detached: true});
     }

@@ -38,15 +38,21 @@ func (c *Cluster) StartProxy(t *testing.T, otherGateways ...string) (origin stri
 
 // StartProxyFor is StartProxy with only the given gateways.
 func (c *Cluster) StartProxyFor(t *testing.T, gateways ...string) (origin string) {
-	return c.startNginx(t, gateways, false)
+	return c.startNginx(t, gateways)
 }
 
 // StartProxyWithTokenCheck is StartProxy with the optional check of tokens at the edge.
 func (c *Cluster) StartProxyWithTokenCheck(t *testing.T) (origin string) {
-	return c.startNginx(t, c.Gateways[:1], true)
+	return c.startNginx(t, c.Gateways[:1], "# include ", "include ")
 }
 
-func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool) (origin string) {
+// StartProxyForHTTPS is StartProxyFor with the steps of docs/access.md for a gateway that has a certificate.
+func (c *Cluster) StartProxyForHTTPS(t *testing.T, address, certificateName, authorityPath string) (origin string) {
+	return c.startNginx(t, []string{address}, "http://vodstore_", "https://vodstore_", "video.example.com", certificateName, "/etc/ssl/certs/ca-certificates.crt", authorityPath)
+}
+
+// startNginx edits the configuration with replacements, which are pairs of old and new text.
+func (c *Cluster) startNginx(t *testing.T, gateways []string, replacements ...string) (origin string) {
 	nginx := RequireProgram(t, "nginx")
 	if _, err := os.Stat(NginxScriptModule); err != nil && os.Getenv("CI") != "true" {
 		t.Skip("libnginx-mod-http-js is not installed")
@@ -61,13 +67,10 @@ func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool)
 		}
 		return lines
 	})
-	site = strings.NewReplacer("listen 8000", "listen "+address, "/var/cache/nginx-vodstore", "cache").Replace(site)
+	site = strings.NewReplacer(append(replacements, "listen 8000", "listen "+address, "/var/cache/nginx-vodstore", "cache")...).Replace(site)
 	currentUser, err := user.Current()
 	require.NoError(t, err)
 	configuration := c.installScripts(t, directory) + "daemon off; error_log stderr; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
-	if checksTokens {
-		site = strings.Replace(site, "# include ", "include ", 1)
-	}
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		configuration += module + "_temp_path " + module + ";\n"
 	}
