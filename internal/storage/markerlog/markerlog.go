@@ -9,14 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/google/renameio/v2"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -175,7 +173,7 @@ func (l *Log) HasDoubled() bool {
 	return l.writtenSize.Load() > max(2*l.baseSize.Load(), minDoubledBytes)
 }
 
-// Compact atomically removes repeated markers, and those for which isObsolete is true. It replaces damaged lines by one
+// Compact atomically removes repeated and superseded markers, and those for which isObsolete is true. It replaces damaged lines by one
 // marker that has only the time now. Appends wait only while it copies the lines that were added meanwhile. Calls must not be concurrent.
 func (l *Log) Compact(ctx context.Context, now time.Time, isObsolete func(*video.Marker) bool) error {
 	defer func() { l.baseSize.Store(l.writtenSize.Load()) }()
@@ -225,29 +223,6 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source io.Reader) e
 		l.writtenSize.Store(int64(len(lines)) + copiedBytes)
 		return l.syncFile()
 	})
-}
-
-// selectLines returns the latest of each set of equal markers in input, unless it is obsolete. The moves of one version count as equal.
-func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []byte, isDamaged bool, err error) {
-	var distinct []*video.Marker
-	byContent := map[xxh3.Uint128]*video.Marker{}
-	isDamaged, err = scanLines(input, func(marker *video.Marker) {
-		content := *marker
-		if content.WrittenAt = 0; content.IsMove {
-			content.Record, content.CommitOrder, content.Incarnation = nil, 0, nil
-		}
-		hash, latest := xxh3.Hash128(appendLine(nil, &content)), *marker
-		if earlier := byContent[hash]; earlier != nil {
-			latest.WrittenAt = max(latest.WrittenAt, earlier.WrittenAt)
-			*earlier = latest
-		} else {
-			distinct, byContent[hash] = append(distinct, &latest), &latest
-		}
-	})
-	for _, marker := range slices.DeleteFunc(distinct, isObsolete) {
-		lines = appendLine(lines, marker)
-	}
-	return lines, isDamaged, err
 }
 
 func (l *Log) runLocked(ctx context.Context, task func() error) error {
