@@ -12,6 +12,6 @@
 
 **Cost.** One field in the replica's status and file.
 
-**Open** (`crash_at_discard_closes_catalog`). By reading, a crash between the emptying and that record still makes the replica count as lost. Two such crashes need a forced recovery.
+**Remainder.** A crash between the emptying and that record was [a bug of its own](crash_at_discard_closes_catalog.md).
 
 **What failed.** The first attempt looked for a zero position, but an emptied replica has the initial one and no incarnation. Writing the record first would give the old log a later position after a crash.

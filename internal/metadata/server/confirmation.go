@@ -33,6 +33,7 @@ type restart struct {
 	Position    control.LogPosition `json:"position"`
 	HasOldDisks bool                `json:"has_old_disks"`
 	IsEmptied   bool                `json:"is_emptied,omitempty"`
+	Discard     *discard            `json:"discard,omitempty"`
 }
 
 const recoveryAdvice = "run `vodstore catalog recover --accept-data-loss`, which rebuilds the catalog from the storage nodes"

@@ -65,6 +65,9 @@ type replica struct {
 func openReplica(self *member, shardIndex int) (*replica, error) {
 	files := etcdadapter.NewFiles(self.node.Credentials.Identity, self.config.Name, shardIndex, self.config.DataDir)
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
+	if err := opened.resumeDiscard(); err != nil {
+		return nil, err
+	}
 	opened.loadPosition()
 	opened.loadForcedRecovery()
 	opened.loadConfirmation()
@@ -214,11 +217,7 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 			r.committed = configuration
 			return r.beginHistory(isConfirmed, restart{Position: restartPosition, HasOldDisks: hasOldDisks})
 		case actionStartEmpty:
-			r.committed = configuration
-			if err := r.installFiles(nil, 0); err != nil {
-				return err
-			}
-			return r.beginHistory(isConfirmed, restart{Position: restartPosition, IsEmptied: !isForced})
+			return r.discardLog(configuration, restart{Position: restartPosition, IsEmptied: !isForced})
 		case actionIdle:
 			r.waitUntilAssigned(ctx)
 			delay = waits.NextBackOff()
