@@ -22,6 +22,8 @@ type Demand struct {
 	// UnpairedMisses[i] is the part of Videos[i].Playing.Misses in video runs, minus that in auxiliary runs. It is 0 for
 	// a video without separate audio, and covers only the first entries.
 	UnpairedMisses []float32 `cbor:",omitempty"`
+	// ObjectBytes[i] is demand.EstimateObjectBytes of Videos[i]. Gateways of v0.8.0 omit it.
+	ObjectBytes []float32 `cbor:",omitempty"`
 }
 
 // ReadProfile describes the reads of all videos.

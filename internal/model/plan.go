@@ -1,6 +1,8 @@
 package model
 
 import (
+	"math"
+
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -35,6 +37,8 @@ type AdmissionPlan struct {
 	GatewayCount int
 	// Budget applies to all videos together.
 	Budget StartBudget
+	// SizeCost scales Budget.Cost for a video with larger objects than the present viewers read.
+	SizeCost SizeCost `cbor:",omitzero"`
 	// HotVideos lists the videos that have extra copies, many viewers or many starts.
 	HotVideos []HotVideo
 	// RequestUtilization is the forecast utilization for each requested object per second.
@@ -69,6 +73,28 @@ type StartBudget struct {
 	Cost float64
 	// OfferedLoad is what the attempted starts of one second would add.
 	OfferedLoad float64
+}
+
+// SizeCost describes the objects that disks read for the present viewers. With the zero value, all objects cost the same.
+type SizeCost struct {
+	// ObjectBytes is the mean of demand.EstimateObjectBytes.
+	ObjectBytes float64
+	// TransferShare is the fraction of the disk time that is proportional to the bytes.
+	TransferShare float64
+	// WindowLength is the mean number of objects in one operation.
+	WindowLength float64
+}
+
+// ComputeFactor returns the cost of an object of objectBytes over the mean cost. It is at least 1, because the
+// first reads of any start take an operation, and because the size of a ladder's objects is only an estimate.
+func (c SizeCost) ComputeFactor(objectBytes float64) float64 {
+	if c.ObjectBytes <= 0 || objectBytes <= c.ObjectBytes {
+		return 1
+	}
+	sizeRatio := objectBytes / c.ObjectBytes
+	// A window's length falls with the square root of its objects' size, down to one object.
+	operationRatio := min(math.Sqrt(sizeRatio), max(c.WindowLength, 1))
+	return c.TransferShare*sizeRatio + (1-c.TransferShare)*operationRatio
 }
 
 // PlanSeconds is the time in which a plan's headroom may be used up.

@@ -40,14 +40,19 @@ type totals struct {
 	offeredLoad float64
 	// These are the attempted and the admitted starts per second.
 	attemptRate, startRate float64
-	// coldCost is the cost of a video without viewers.
+	// coldCost is the cost of a video without viewers, and sizeCost scales it for larger objects.
 	coldCost float64
+	sizeCost model.SizeCost
 	// windowSeconds is the mean duration of the media that one operation reads.
 	windowSeconds float64
 }
 
 func (t *totals) computeViewerLoad() float64 {
 	return max(t.presentLoad, t.steadyStateLoad) / max(t.viewerCount, 1)
+}
+
+func (t *totals) computeColdCost(state *videoState) float64 {
+	return t.coldCost * t.sizeCost.ComputeFactor(state.estimateObjectBytes())
 }
 
 // readUnit converts disk work to reads. A read is the mean operation on each of 8 servers.
@@ -107,6 +112,7 @@ func (p *Planner) updateCommitments() {
 		coldCost:      max(meanCost, meanMissCost),
 		windowSeconds: video.SegmentSeconds * (p.videos.reads.countCopiesPerMiss()*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
+	p.totals.sizeCost = p.measureSizeCost(playing)
 	loadScale, requestScale := p.computePlayingScales(playing)
 	caches := p.forecastCaches(playing)
 	missCostGrowth := p.forecastMissCostGrowth(playing, caches.operationGrowth)
@@ -128,9 +134,11 @@ func (p *Planner) updateCommitments() {
 			if requests < 2.5*viewerRate || state.placement == nil {
 				steadyStateCost = min(steadyStateCost, presentCost)
 			}
-			starting := originShare*state.startingRate + state.waitingRate
-			state.present = commitment{load: min(loadScale, watchedShare)*load + starting*presentCost, cost: originShare * presentCost}
-			state.steadyState = commitment{load: (requestScale*requests + starting) * steadyStateCost, cost: originShare * max(presentCost, steadyStateCost)}
+			// The fleet's mean is an unbiased prior for the sum of the playing viewers, but not for those who start.
+			startScale := (watchedShare*load + viewerRate*p.totals.computeColdCost(state)) / (watchedShare*load + viewerRate*p.totals.coldCost)
+			starting, costScale := originShare*state.startingRate+state.waitingRate, originShare*startScale
+			state.present = commitment{load: min(loadScale, watchedShare)*load + startScale*starting*presentCost, cost: costScale * presentCost}
+			state.steadyState = commitment{load: (requestScale*requests + startScale*starting) * steadyStateCost, cost: costScale * max(presentCost, steadyStateCost)}
 			weight := state.getWeight()
 			part.requestRate += weight * (requestScale*requests + starting)
 			part.viewerCount += weight * (requestScale*requests + starting) / state.estimateViewerRate()
@@ -150,6 +158,29 @@ func (p *Planner) updateCommitments() {
 		p.totals.offeredLoad += part.offeredLoad
 		p.totals.attemptRate += part.attemptRate
 		p.totals.startRate += part.startRate
+	}
+}
+
+// measureSizeCost describes the misses whose cost is coldCost. It has the same prior: one viewer whose objects each take one read.
+func (p *Planner) measureSizeCost(playing model.Traffic) model.SizeCost {
+	type sizeSum struct{ misses, bytes float64 }
+	unit, priorBytes := p.fleet.unit, video.DataFragments*p.fleet.operationBytes
+	total := sizeSum{viewerRate, viewerRate * priorBytes}
+	for _, part := range parallel.MapChunks(p.videos.states, func(_ int, states []*videoState) (part sizeSum) {
+		for _, state := range states {
+			if objectBytes := state.estimateObjectBytes(); objectBytes > 0 {
+				misses := state.getWeight() * max(0, float64(state.playing.Misses))
+				part.misses, part.bytes = part.misses+misses, part.bytes+misses*objectBytes
+			}
+		}
+		return part
+	}) {
+		total.misses, total.bytes = total.misses+part.misses, total.bytes+part.bytes
+	}
+	return model.SizeCost{
+		ObjectBytes:   total.bytes / total.misses,
+		TransferShare: unit.perByte * (max(0, float64(playing.Bytes)) + viewerRate*priorBytes) / (unit.countReads(playing) + viewerRate),
+		WindowLength:  p.totals.windowSeconds / video.SegmentSeconds,
 	}
 }
 

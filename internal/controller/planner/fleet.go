@@ -39,6 +39,8 @@ type fleet struct {
 	// typical is the service model of the median server.
 	typical model.Service
 	unit    readUnit
+	// operationBytes is the size of the operation that unit refers to.
+	operationBytes float64
 	// unusedRatio is the mean of the servers' UnusedRatio, weighted by capacity.
 	unusedRatio float64
 }
@@ -96,7 +98,7 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.backlogs[id] = 0
 		}
 	}
-	f.unit = f.computeReadUnit(operationBytes)
+	f.unit, f.operationBytes = f.computeReadUnit(operationBytes), operationBytes
 }
 
 // computeMeanOperationBytes returns the size of the mean recent operation of the servers that are up.

@@ -115,7 +115,7 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 	}
 	if premiere := state.premiere; premiere != nil {
 		viewers.rampSeconds, viewers.elapsedSeconds = max(premiere.Ramp.Seconds(), video.SegmentSeconds), max(0, p.now.Sub(premiere.StartsAt).Seconds())
-		arrivalLoad := float64(premiere.ExpectedViewers) / viewers.rampSeconds * demand.EstimateViewerRate(placement) * p.totals.coldCost
+		arrivalLoad := float64(premiere.ExpectedViewers) / viewers.rampSeconds * demand.EstimateViewerRate(placement) * p.totals.computeColdCost(state)
 		result.rate = max(result.rate, arrivalLoad*min(viewers.rampSeconds+burstSeconds/2, duration))
 		viewers.arrivalLoad = arrivalLoad / runCount
 	}

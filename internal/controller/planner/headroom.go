@@ -98,6 +98,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance, usefulCopyFraction, 
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
 		Budget:             model.StartBudget{Headroom: min(confidentHeadroom, burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		SizeCost:           p.totals.sizeCost,
 		HotVideos:          p.planHotVideos(headrooms, probedUsage),
 		RequestUtilization: min(playingUsage, 1) / p.totals.requestRate,
 		LastingHeadroom:    lastingHeadroom,

@@ -41,6 +41,8 @@ type videoState struct {
 	requestedAt time.Time
 	// replicatedShare is the fraction of the bytes that have a read replica. placement omits those.
 	replicatedShare float64
+	// reportedObjectBytes is the last Demand.ObjectBytes, or 0.
+	reportedObjectBytes float64
 	// otherVideoCount is getWeight minus 1.
 	otherVideoCount float64
 	// playing, startingRate and waitingRate are the sums of the gateways' latest reports.
@@ -72,6 +74,14 @@ func (s *videoState) estimateViewerRate() float64 {
 		return viewerRate
 	}
 	return demand.EstimateViewerRate(s.placement)
+}
+
+// estimateObjectBytes returns 0 if the size is unknown.
+func (s *videoState) estimateObjectBytes() float64 {
+	if s.reportedObjectBytes > 0 || s.placement == nil {
+		return s.reportedObjectBytes
+	}
+	return demand.EstimateObjectBytes(s.placement)
 }
 
 // videoHistory is the state that keeps a video's placement from oscillating.
@@ -280,6 +290,9 @@ func (t *videoTable) averageCounts(reports []receivedReport, elapsed float64, un
 			t.requestRate += weight * float64(reported.Delivered.Requests)
 			if state == nil {
 				continue
+			}
+			if i < len(report.ObjectBytes) {
+				state.reportedObjectBytes = float64(report.ObjectBytes[i])
 			}
 			state.readRate += weight * reads
 			state.slowRate += slowGain / seconds * reads

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 )
 
@@ -78,6 +79,8 @@ func (p *indexedPlan) getClusterBudget(placement *video.Placement) model.StartBu
 	budget := p.Admission.Budget
 	if hot := p.hotVideos[placement.Version]; hot != nil {
 		budget.Cost = hot.ClusterCost
+	} else {
+		budget.Cost *= p.Admission.SizeCost.ComputeFactor(demand.EstimateObjectBytes(placement))
 	}
 	budget.Cost = cmp.Or(budget.Cost, 1)
 	return budget

@@ -157,7 +157,7 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking 
 		c.reported.startInterval(now, reportLag)
 	}
 	rates := c.config.Tracker.GetRequestRates()
-	if rates.Committed+rate > c.gatewayLimit.computeMaxRate(now) {
+	if c.gatewayLimit.weighRate(rates.Committed+rate, rates.CommittedBytes+rate*demand.EstimateObjectBytes(placement)) > c.gatewayLimit.computeMaxRate(now) {
 		return api.ResourceGatewayCPU
 	}
 	var states homeStates
@@ -198,12 +198,15 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking 
 
 // fitsCluster is isWithinShare for the plan's cluster budget. Once the next plan is overdue, as in a failover:
 //   - Starts that only replace departed viewers are free: those that have raised neither the gateway's
-//     requests nor its misses. Otherwise a steady audience would use up any headroom.
+//     requests, nor its misses, nor its bytes. Otherwise a steady audience would use up any headroom.
 //   - The room for first reads in the queues returns, up to the lasting headroom.
 func (c *Controller) fitsCluster(budget model.StartBudget, rates demand.RequestRates, planAge time.Duration, rate, draw float64) bool {
 	debit := c.planned.getLoad()
 	if overdueSeconds := planAge.Seconds() - planSeconds; overdueSeconds > 0 {
 		growth := max(0, rates.Committed-c.ratesAtPlan.Committed, rates.Missed-c.ratesAtPlan.Missed)
+		if objectBytes := c.plan.Admission.SizeCost.ObjectBytes; objectBytes > 0 {
+			growth = max(growth, (rates.CommittedBytes-c.ratesAtPlan.CommittedBytes)/objectBytes)
+		}
 		debit = min(debit, growth*c.plan.Admission.Budget.Cost)
 		budget.Headroom = max(budget.Headroom, min(budget.Headroom*(1+overdueSeconds/burstRenewalSeconds), c.plan.Admission.LastingHeadroom))
 	}

@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/sovira/vodstore/internal/model/demand"
 )
 
 const (
@@ -29,14 +31,17 @@ const (
 type gatewayLimit struct {
 	backlogShare float64
 	// throughput is the objects per second at saturatedAt, or the highest since then.
-	throughput      float64
+	throughput float64
+	// byteThroughput is the same in bytes per second.
+	byteThroughput  float64
 	usualThroughput float64
 	saturatedAt     time.Time
 	// saturatedFor sums the saturations that are less than maxRelaxationTime apart.
 	saturatedFor time.Duration
 }
 
-func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, deliveredRate float64, now time.Time) {
+func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, rates demand.RequestRates, now time.Time) {
+	deliveredRate := rates.Delivered
 	l.backlogShare -= l.backlogShare / sampleWindow
 	hasBacklog := float64(waitingCount) >= max(minBacklogCount, minBacklogSeconds*deliveredRate) || wakeupDelay.Seconds() >= minBacklogSeconds
 	if hasBacklog {
@@ -44,12 +49,13 @@ func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, de
 	} else {
 		l.usualThroughput = max(l.usualThroughput*(1-SampleInterval.Seconds()/usualTime.Seconds()), deliveredRate)
 	}
-	l.throughput = max(l.throughput, deliveredRate)
+	l.throughput, l.byteThroughput = max(l.throughput, deliveredRate), max(l.byteThroughput, rates.DeliveredBytes)
 	if hasBacklog && l.isSaturated() {
 		if now.Sub(l.saturatedAt) > maxRelaxationTime {
 			l.saturatedFor = 0
 		}
 		l.throughput, l.saturatedAt, l.saturatedFor = deliveredRate, now, l.saturatedFor+SampleInterval
+		l.byteThroughput = rates.DeliveredBytes
 	}
 }
 
@@ -65,6 +71,11 @@ func (l *gatewayLimit) computeMaxRate(now time.Time) float64 {
 	return max(throughputShare*l.throughput, 1) * math.Exp2(age*age)
 }
 
+// weighRate returns objectRate, or more if byteRate means larger objects than those that the limit was found with.
+func (l *gatewayLimit) weighRate(objectRate, byteRate float64) float64 {
+	return max(objectRate, l.throughput*byteRate/max(l.byteThroughput, 1))
+}
+
 // IsSaturated reports whether work has been waiting for the gateway's processors or memory for seconds.
 func (c *Controller) IsSaturated() bool {
 	c.mutex.Lock()
@@ -76,7 +87,8 @@ func (c *Controller) IsSaturated() bool {
 func (c *Controller) IsAtGatewayLimit() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.config.Enabled && limitMargin*(c.config.Tracker.GetRequestRates().Committed+1) > c.gatewayLimit.computeMaxRate(c.config.Now())
+	rates := c.config.Tracker.GetRequestRates()
+	return c.config.Enabled && limitMargin*(c.gatewayLimit.weighRate(rates.Committed, rates.CommittedBytes)+1) > c.gatewayLimit.computeMaxRate(c.config.Now())
 }
 
 // RecordBacklog notes how many tasks wait for the gateway's processors or memory, and how long network events do.
@@ -84,6 +96,6 @@ func (c *Controller) RecordBacklog(waitingCount int, wakeupDelay time.Duration) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	rates, now := c.config.Tracker.GetRequestRates(), c.config.Now()
-	c.gatewayLimit.addSample(waitingCount, wakeupDelay, rates.Delivered, now)
+	c.gatewayLimit.addSample(waitingCount, wakeupDelay, rates, now)
 	c.maxWindowLength.Store(int64(c.recovery.addSample(rates, now)))
 }

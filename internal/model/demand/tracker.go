@@ -49,6 +49,8 @@ type Tracker struct {
 	streams       streamSet
 	wheel         wheel
 	recent        lateness
+	// recentBytes is recent.requests, weighted by the videos' objectBytes.
+	recentBytes float64
 	// recentSeconds is the time before intervalStart that recent covers, with the same decay.
 	recentSeconds float64
 	// mostLate is the highest number of recent late requests of one video.
@@ -57,6 +59,7 @@ type Tracker struct {
 
 type videoCounts struct {
 	report         model.VideoDemand
+	objectBytes    float64 // EstimateObjectBytes
 	positions      []uint32
 	recent         lateness
 	pendingCount   int // changes in the wheel, and requests in progress
@@ -146,6 +149,7 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 			t.getViewing().Profile.AddSegment(placement.Duration, delivery.classifyRun(), delivery.Position, delivery.Duration)
 			counts.recent.requests++
 			t.recent.requests++
+			t.recentBytes += counts.objectBytes
 			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
 		}
 		t.reads.AddWork(work, position)
@@ -242,6 +246,8 @@ type RequestRates struct {
 	Missed float64
 	// Delivered is a recent average. It includes the filling of buffers.
 	Delivered float64
+	// These are Committed and Delivered in bytes per second, by EstimateObjectBytes.
+	CommittedBytes, DeliveredBytes float64
 }
 
 // GetRequestRates returns the present rates.
@@ -250,9 +256,10 @@ func (t *Tracker) GetRequestRates() RequestRates {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.advance(now)
+	seconds := max(t.recentSeconds+now.Sub(t.intervalStart).Seconds(), 1)
 	return RequestRates{
 		Playing: t.wheel.playingRate, Committed: t.wheel.playingRate + t.wheel.unservedRate, Missed: t.wheel.missRate + t.wheel.unservedRate,
-		Delivered: t.recent.requests / max(t.recentSeconds+now.Sub(t.intervalStart).Seconds(), 1),
+		Delivered: t.recent.requests / seconds, CommittedBytes: t.wheel.byteRate, DeliveredBytes: t.recentBytes / seconds,
 	}
 }
 
@@ -274,7 +281,7 @@ func (t *Tracker) update(placement *video.Placement, edit func(*videoCounts, tim
 		if len(t.videos) == maxVideos {
 			return
 		}
-		counts = &videoCounts{report: model.VideoDemand{Reference: placement.Reference()}}
+		counts = &videoCounts{report: model.VideoDemand{Reference: placement.Reference()}, objectBytes: EstimateObjectBytes(placement)}
 		t.videos[placement.Version] = counts
 	}
 	edit(counts, now)
@@ -303,8 +310,9 @@ func (t *Tracker) TakeReport() model.Demand {
 	})
 	result := model.Demand{Source: t.id, Viewers: t.viewers, Viewing: t.viewing, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
 	result.Streams, result.Reads = t.streams.takeCounts(now), t.reads
+	result.ObjectBytes = make([]float32, len(active))
 	for i, counts := range active {
-		result.Videos[i] = counts.report
+		result.Videos[i], result.ObjectBytes[i] = counts.report, float32(counts.objectBytes)
 		if i < maxHotVideos {
 			result.Videos[i].Positions = countPositions(counts.positions)
 		}
@@ -321,6 +329,7 @@ func (t *Tracker) endInterval(now time.Time) {
 	t.recentSeconds = decay * (t.recentSeconds + now.Sub(t.intervalStart).Seconds())
 	t.intervalStart, t.viewers, t.viewing, t.reads = now, model.ViewerProfile{}, nil, model.ReadProfile{}
 	t.recent.decay(decay)
+	t.recentBytes *= decay
 	t.mostLate *= decay
 	for version, counts := range t.videos {
 		counts.report.Delivered, counts.report.OfferedRate, counts.report.AdmittedRate = model.Traffic{}, 0, 0

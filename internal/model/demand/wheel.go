@@ -22,6 +22,7 @@ type wheel struct {
 	playingRate  float64 // requested objects per second, of all videos
 	missRate     float64 // those of them that disks read
 	unservedRate float64 // the same for the viewers who are starting or waiting
+	byteRate     float64 // playingRate plus unservedRate, weighted by the videos' objectBytes
 }
 
 // change adds factor times its traffic and rates to a video.
@@ -36,6 +37,7 @@ func (w *wheel) apply(c change) {
 	w.playingRate += float64(c.factor * c.traffic.Requests)
 	w.missRate += float64(c.factor * c.traffic.Misses)
 	w.unservedRate += float64(c.factor * (c.startingRate + c.waitingRate))
+	w.byteRate += float64(c.factor*(c.traffic.Requests+c.startingRate+c.waitingRate)) * c.counts.objectBytes
 	c.counts.report.Playing.Add(c.traffic, c.factor)
 	c.counts.unpairedMisses += c.factor * c.unpairedMisses
 	c.counts.report.StartingRate += c.factor * c.startingRate

@@ -46,20 +46,20 @@ type storedVideo struct {
 
 // Run returns the report of one trial. It depends only on the scenario, which includes the seed.
 func Run(input *scenario.Scenario) (*report.Report, error) {
-	s, err := newSimulation(input)
+	s, err := newSimulation(input, workload.New(input))
 	if err != nil {
 		return nil, err
 	}
 	return s.run(), nil
 }
 
-func newSimulation(input *scenario.Scenario) (*simulation, error) {
+func newSimulation(input *scenario.Scenario, audience *workload.Workload) (*simulation, error) {
 	selected, err := policy.Parse(input.Cluster.Policy)
 	if err != nil {
 		return nil, err
 	}
 	s := &simulation{
-		clock: clock{now: -input.Warmup - input.Preroll - time.Hour}, scenario: input, workload: workload.New(input), policy: selected,
+		clock: clock{now: -input.Warmup - input.Preroll - time.Hour}, scenario: input, workload: audience, policy: selected,
 		random: rand.New(rand.NewPCG(input.Seed, 3)), recorder: report.NewRecorder(input, 0, 1), videos: map[string]*storedVideo{},
 		probeRandom: rand.New(rand.NewPCG(input.Seed, 4)), sharedCache: newCache(input.ScaleBytes(input.SharedCache.Bytes)),
 	}
