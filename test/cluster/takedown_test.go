@@ -150,7 +150,10 @@ func testTakedownInMetadataOutage(t *testing.T, trashRetention string, expectedA
 		return gateway.get(t, "/play-authorization", "X-Original-URI", path)
 	}
 	content := generateContent(1, segmentBytes)
-	deleted, keptPath := informed.upload(t, "deleted", content), uninformed.startStream(t, informed.upload(t, "kept", content))[0]
+	deleted, kept := informed.upload(t, "deleted", content), informed.upload(t, "kept", content)
+	informed.changeAvailability(t, http.MethodPost, "kept/withdraw", "") // A restriction that has ended must not stop the stream.
+	informed.changeAvailability(t, http.MethodPost, "kept/publish", "")
+	keptPath := uninformed.startStream(t, kept)[0]
 	uninformedPath, restartedPath := uninformed.startStream(t, deleted)[0], restarted.startStream(t, deleted)[0]
 
 	require.NoError(t, informed.Signal("gateway-0", syscall.SIGSTOP))

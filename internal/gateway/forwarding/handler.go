@@ -21,6 +21,8 @@ const (
 	handoverHeader  = "Vodstore-Handover"  // in a response, asks the sender to adopt the stream
 	loadHeader      = "Vodstore-Load"      // a loadReport, in both directions
 	refusalHeader   = "Vodstore-Refusal"   // with statusDeclined, the resource of a RefusalError
+	// videoOrderHeader, in a request, asks for it in the response. A sender of v0.8.0 would pass it to the viewer.
+	videoOrderHeader = "Vodstore-Video-Order"
 	// requestIDHeader offers to read the body, and names the request in ReadOrders. A response whose body
 	// the sender has read has delegatedLengthHeader in place of Content-Length.
 	requestIDHeader       = "Vodstore-Request-Id"
@@ -65,6 +67,13 @@ func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(h
 func parseCondition(request *http.Request) Condition {
 	condition, _ := strconv.Atoi(request.Header.Get(conditionHeader))
 	return Condition(condition)
+}
+
+// SetVideoOrder adds the video order of the lookup that allows a forwarded request to the header of its response.
+func SetVideoOrder(header http.Header, request *http.Request, videoOrder uint64) {
+	if request.Header[videoOrderHeader] != nil {
+		header[videoOrderHeader] = []string{strconv.FormatUint(videoOrder, 10)}
+	}
 }
 
 // Accept returns ErrDeclined if the sender of a forwarded request serves it better. own is the

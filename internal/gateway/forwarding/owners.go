@@ -53,6 +53,8 @@ func (f *Forwarder) NewStreamID(start *http.Request) uint64 {
 type Route struct {
 	owner, starter *peer
 	streamID       uint64
+	// CheckVideoOrder, unless nil, declines a response by the video order of the lookup that has allowed it. That is 0 for an owner of v0.8.0.
+	CheckVideoOrder func(uint64) error
 }
 
 // HasPeer reports whether another gateway may have the stream's version open.
@@ -69,7 +71,7 @@ func (f *Forwarder) RouteRequest(streamID uint64) (_ Route, isRemote bool) {
 	if owner == nil {
 		f.runs.Invalidate(streamID)
 	}
-	return Route{owner, (*f.peers.Load())[getStarterID(streamID)], streamID}, owner != nil
+	return Route{owner: owner, starter: (*f.peers.Load())[getStarterID(streamID)], streamID: streamID}, owner != nil
 }
 
 // findOwner returns nil for this gateway. While the gateway that started a stream is down or does not accept its

@@ -78,10 +78,18 @@ func (f *Forwarder) relayResponse(ctx context.Context, writer http.ResponseWrite
 		go owner.checkLiveness()
 		return err
 	}
+	if route.CheckVideoOrder != nil {
+		videoOrder, _ := strconv.ParseUint(header.Get(videoOrderHeader), 10, 64) // It is 0 without the header.
+		if err := route.CheckVideoOrder(videoOrder); err != nil {
+			f.fallbacks.Inc()
+			return err
+		}
+	}
 	if header.Get(handoverHeader) != "" {
 		f.adopted.Set(streamID, struct{}{})
 	}
 	header.Del(handoverHeader)
+	header.Del(videoOrderHeader)
 	header.Del("Connection")
 	maps.Copy(writer.Header(), header)
 	writer.WriteHeader(status)
@@ -164,6 +172,7 @@ func receiveBody(owner *peer, source io.Reader, size int, timeout *time.Timer) (
 
 func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Condition, requestID uint64) *http.Request {
 	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, conditionHeader: {strconv.Itoa(int(own))}, loadHeader: f.load.current.Load().header, "User-Agent": nil}
+	header[videoOrderHeader] = []string{"1"}
 	if f.reader != nil {
 		header[requestIDHeader] = []string{strconv.FormatUint(requestID, 10)}
 	}

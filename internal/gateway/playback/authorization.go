@@ -9,7 +9,9 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
@@ -69,13 +71,13 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 	defer cancel()
 	version := s.Versions.FindOpen(claims.Version)
 	if isForwarded || version == nil {
-		if isLocal, err := s.routeToOwner(writer, request.WithContext(ctx), claims, resourcePath, isForwarded); !isLocal {
+		if isLocal, err := s.routeToOwner(writer, request.WithContext(ctx), claims, resourcePath, &takedown.Lease{}, isForwarded); !isLocal {
 			return err
 		}
 	}
-	var period video.Period
+	var placement *video.Placement
 	check := func() (err error) {
-		period, err = s.checkResource(ctx, claims, resourcePath)
+		placement, err = s.checkResource(ctx, claims, resourcePath)
 		return err
 	}
 	if version != nil && !s.files.mayBeHidden(version, resourcePath) {
@@ -91,26 +93,25 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	if err == nil {
-		setPeriodEnd(writer.Header(), period)
+		if setPeriodEnd(writer.Header(), placement.Availability.Period); isForwarded {
+			forwarding.SetVideoOrder(writer.Header(), request, placement.GetVideoOrder())
+		}
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
 }
 
 // checkResource fails for a removed or unavailable version, and for a hidden file, which a proxy may have cached while it was public.
-func (s *Server) checkResource(ctx context.Context, claims signing.Claims, resourcePath string) (video.Period, error) {
+func (s *Server) checkResource(ctx context.Context, claims signing.Claims, resourcePath string) (placement *video.Placement, err error) {
 	version, err := s.Versions.OpenReference(ctx, claims.Reference, time.Now())
 	if err == nil {
 		err = s.Versions.CheckEvidence(ctx, version, maxAuthorizationEvidenceAge)
 	}
 	if err == nil {
-		err = s.checkOpenVersion(ctx, claims, version)
+		placement, err = s.checkOpenVersion(ctx, claims, version)
 	}
 	if err == nil && version.Layout.Manifest.Package != nil {
 		_, err = s.files.resolve(ctx, version, resourcePath)
 	}
-	if err != nil {
-		return video.Period{}, err
-	}
-	return version.GetPlacement().Availability.Period, nil
+	return placement, err
 }

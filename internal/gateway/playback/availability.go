@@ -44,17 +44,22 @@ func (s *Server) checkAvailability(claims signing.Claims, availability video.Ava
 }
 
 // checkOpenVersion is checkAvailability for a running stream. It confirms a refusal by a lookup, because the
-// video may just have been published.
-func (s *Server) checkOpenVersion(ctx context.Context, claims signing.Claims, version *versions.Version) error {
-	if availability := version.GetPlacement().Availability; claims.IsPreview || availability.IsZero() || availability.Allows(s.Catalog.Now()) {
-		return nil
+// video may just have been published. It returns the placement that it has checked.
+func (s *Server) checkOpenVersion(ctx context.Context, claims signing.Claims, version *versions.Version) (*video.Placement, error) {
+	if placement := version.GetPlacement(); s.isAvailable(claims, placement.Availability) {
+		return placement, nil
 	}
 	<-s.availabilityLookups.DoChan(claims.Version.String(), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), availabilityLookupTimeout)
 		defer cancel()
 		return nil, s.Versions.Refresh(ctx, version) // After a failure, the known period applies.
 	})
-	return s.checkAvailability(claims, version.GetPlacement().Availability)
+	placement := version.GetPlacement()
+	return placement, s.checkAvailability(claims, placement.Availability)
+}
+
+func (s *Server) isAvailable(claims signing.Claims, availability video.Availability) bool {
+	return claims.IsPreview || availability.IsZero() || availability.Allows(s.Catalog.Now())
 }
 
 // limitToPeriod returns the earlier of expiresAt and the end of the period, unless claims are those of a preview.

@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -80,7 +81,8 @@ func (s *Server) routeStart(writer http.ResponseWriter, request *http.Request, c
 
 // routeToOwner reports whether this gateway is to serve a request of a running stream. If not, it
 // has relayed the response of the stream's owner, or returns an error, which declines a forwarded request.
-func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, resourcePath string, isForwarded bool) (isLocal bool, err error) {
+// lease receives the video order of a relayed response.
+func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, resourcePath string, lease *takedown.Lease, isForwarded bool) (isLocal bool, err error) {
 	if isForwarded {
 		err := s.Forwarder.Accept(writer, request, claims.StreamID, s.getCondition(claims.ID, maxOwnerPollAge))
 		return err == nil, err
@@ -95,8 +97,6 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 			return true, nil // A lookup decides about a pending removal, and finds a mirror's later copy.
 		} else if err := s.Versions.Takedowns.CheckMarkers(claims.Reference, takedown.UnknownCommitOrder); err != nil {
 			return false, err
-		} else if s.Versions.Takedowns.CheckMarkers(claims.Reference, 0) != nil {
-			return true, nil // The video has been in the trash or restricted, and a lookup tells whether it still is.
 		}
 	} else if !isRemote || s.isCachedForCrowd(version, resourcePath) {
 		return true, nil
@@ -104,6 +104,10 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	condition := s.getCondition(claims.ID, maxSenderPollAge)
 	if condition == forwarding.MetadataUnreachable && version != nil {
 		return true, nil // The owner might have to open it.
+	}
+	route.CheckVideoOrder = func(videoOrder uint64) error { // The owner's lookup may precede a restriction that this gateway knows.
+		lease.CommitOrder = cmp.Or(videoOrder, takedown.UnknownCommitOrder)
+		return s.Versions.Takedowns.CheckMarkers(claims.Reference, videoOrder)
 	}
 	firstAttempt := request
 	if IsAuthorization(request.URL.Path) && condition != forwarding.MetadataUnreachable {

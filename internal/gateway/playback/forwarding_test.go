@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,9 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/spool"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
@@ -132,5 +135,52 @@ func TestPausedStarterDoesNotDelayASlowLookup(t *testing.T) {
 		resumedAt := f.pauseCatalog(senderLookupTimeout + 100*time.Millisecond)
 		require.ErrorIs(t, f.authorize(), kv.ErrNotFound)
 		require.Equal(t, resumedAt, time.Now())
+	})
+}
+
+func TestSenderWithoutMetadataRelaysOnlyALookupSinceItsLastRestriction(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *forwardingFixture) {
+		store, record := f.store.Connect(), catalogtest.NewRecord("pilot", 1)
+		store.SetFormatLevel(cluster.FormatLevel)
+		require.NoError(t, catalogtest.Commit(t.Context(), store, record))
+		setWithdrawal := func(isWithdrawn bool) {
+			_, err := store.EditAvailability(t.Context(), "pilot", video.Precondition{}, func(availability *video.Availability) error {
+				availability.IsWithdrawn = isWithdrawn
+				return nil
+			})
+			require.NoError(t, err)
+		}
+		setWithdrawal(true)
+		setWithdrawal(false)
+		published, err := store.GetVideo(t.Context(), "pilot")
+		require.NoError(t, err)
+		var ownerOrder atomic.Uint64
+		f.starter.Handle(f.starterMux, func() bool { return true }, func(writer http.ResponseWriter, request *http.Request) error {
+			if order := ownerOrder.Load(); order > 0 { // An owner of v0.8.0 reports none.
+				forwarding.SetVideoOrder(writer.Header(), request, order)
+			}
+			writer.WriteHeader(http.StatusNoContent)
+			return nil
+		})
+		f.claims.Reference = record.Reference()
+		time.Sleep(2 * time.Second)
+		f.pauseCatalog(time.Minute)
+		time.Sleep(maxSenderPollAge)
+
+		for _, order := range []uint64{0, record.GetCommitOrder()} {
+			ownerOrder.Store(order)
+			require.Error(t, f.authorize(), "order=%d", order)
+		}
+		ownerOrder.Store(published.GetVideoOrder())
+		require.NoError(t, f.authorize())
+
+		var lease takedown.Lease
+		recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(response.AddConnection(t.Context(), nil), http.MethodGet, "/", nil)
+		request.ProtoMajor = 2
+		isLocal, err := f.sender.routeToOwner(recorder, request, f.claims, "0/0.bin", &lease, false)
+		require.NoError(t, err)
+		require.False(t, isLocal)
+		require.Equal(t, published.GetVideoOrder(), lease.CommitOrder, "the open response needs no lookup")
+		require.NotContains(t, recorder.Header(), "Vodstore-Video-Order")
 	})
 }

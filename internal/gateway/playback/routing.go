@@ -86,7 +86,7 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 		return nil, s.routeStart(writer, request, claims, now, isForwarded)
 	}
 	access.lease.Reference = claims.Reference
-	if isLocal, err := s.routeToOwner(guard, request, claims, resourcePath, isForwarded); !isLocal {
+	if isLocal, err := s.routeToOwner(guard, request, claims, resourcePath, &access.lease, isForwarded); !isLocal {
 		return nil, err
 	}
 	openVersion := s.Versions.OpenReference
@@ -94,9 +94,10 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 		openVersion = s.openForwarded
 	}
 	version, err := openVersion(request.Context(), claims.Reference, now)
-	if err == nil {
-		err = s.checkOpenVersion(request.Context(), claims, version)
+	if err != nil {
+		return nil, err
 	}
+	placement, err := s.checkOpenVersion(request.Context(), claims, version)
 	if err != nil {
 		return nil, err
 	}
@@ -104,9 +105,10 @@ func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded
 	if err != nil {
 		return nil, err
 	}
-	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, s.formatStreamCacheControl(claims, version.GetPlacement().Availability.Period)
+	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, s.formatStreamCacheControl(claims, placement.Availability.Period)
 	if isForwarded {
-		setPeriodEnd(header, version.GetPlacement().Availability.Period)
+		setPeriodEnd(header, placement.Availability.Period)
+		forwarding.SetVideoOrder(header, request, placement.GetVideoOrder())
 	}
 	if version.Layout.Manifest.Package != nil {
 		// A package may contain any file, and shares its origin with the console.
