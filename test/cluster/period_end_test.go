@@ -28,6 +28,18 @@ func TestPeriodEndsWhereNoRecordIsRead(t *testing.T) {
 		assertReadResult(t, responses, io.ErrUnexpectedEOF)
 	})
 
+	t.Run("ExtendedPeriod", func(t *testing.T) {
+		t.Parallel()
+		until := time.Now().Add(20 * time.Second).UTC()
+		target := fmt.Sprintf("/v1/videos/extended?segment_bytes=%d&available_until=%s", unbufferedBytes, until.Format(time.RFC3339))
+		record := decodeBody[api.Video](t, h.send(t, http.MethodPut, target, generateContent(1, unbufferedBytes)).requireStatus(t, http.StatusCreated))
+		segmentPath := h.startStream(t, record)[0]
+		responses := append(h.openResponses(t, segmentPath), h.selectGateway(1).openResponses(t, segmentPath)...)
+		h.changeAvailability(t, http.MethodPut, "extended/availability", `{"until": "`+until.Add(time.Hour).Format(time.RFC3339)+`"}`)
+		time.Sleep(time.Until(until) + 3*time.Second)
+		assertReadResult(t, responses, nil)
+	})
+
 	t.Run("CachedResponse", func(t *testing.T) {
 		t.Parallel()
 		segmentPath := h.startStream(t, h.upload(t, "cached", generateContent(1, segmentBytes)))[0]

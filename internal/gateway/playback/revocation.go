@@ -42,6 +42,10 @@ func (g *grant) checkAccess() error {
 	}
 	if err := g.server.Versions.Takedowns.RenewLease(ctx, &g.lease); err != nil {
 		return err
+	} else if !g.server.isAvailable(claims, g.lease.Availability) { // The period may have been extended.
+		lookupContext, cancel := context.WithTimeout(ctx, availabilityLookupTimeout)
+		defer cancel()
+		_ = g.server.Versions.Takedowns.RefreshLease(lookupContext, &g.lease) // After a failure, the known period applies.
 	}
 	if err := g.server.checkAvailability(claims, g.lease.Availability); err != nil || g.checkFile == nil || time.Since(g.publicAt) < publicFileCheckInterval {
 		return err

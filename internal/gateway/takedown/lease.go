@@ -42,10 +42,17 @@ func (m *Monitor) RenewLease(ctx context.Context, lease *Lease) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
-	placement, err := m.catalog.GetVersion(ctx, lease.Reference)
-	if err != nil {
+	if err := m.RefreshLease(ctx, lease); err != nil {
 		return err
 	}
-	lease.SetPlacement(placement)
 	return m.CheckEvidence(ctx, lease.Reference, lease.CommitOrder)
+}
+
+// RefreshLease looks the lease's version up, and applies the result.
+func (m *Monitor) RefreshLease(ctx context.Context, lease *Lease) error {
+	placement, err := m.catalog.GetVersion(ctx, lease.Reference)
+	if err == nil {
+		lease.SetPlacement(placement)
+	}
+	return err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
-// ErrOutdated means that a video was moved to the trash, or its availability has changed, since the caller's
+// ErrOutdated means that a video was moved to the trash, or its availability was restricted, since the caller's
 // lookup. Both can be undone, so only another lookup tells whether the version may be served.
 var ErrOutdated = fmt.Errorf("%w: the video has changed since its lookup", kv.ErrUnavailable)
 
@@ -28,19 +28,23 @@ func (m *Monitor) recordRestriction(videoID string, order uint64) {
 
 // applyRestrictions records before it closes, like applyRemoval. It returns the versions that are gone.
 func (m *Monitor) applyRestrictions(restrictions []catalog.Restriction) (removed []video.Reference) {
-	isRestricted := map[string]bool{}
+	isRestricted, isExtended := map[string]bool{}, map[string]bool{}
 	for _, restriction := range restrictions {
 		if restriction.Order == 0 {
 			removed = append(removed, restriction.Reference)
+		} else if restriction.IsExtension {
+			isExtended[restriction.ID] = true
 		} else {
 			m.recordRestriction(restriction.ID, restriction.Order)
 			isRestricted[restriction.ID] = true
 		}
 	}
-	if len(isRestricted) > 0 {
+	if len(isRestricted)+len(isExtended) > 0 {
 		for _, reference := range slices.Collect(m.openVersions) {
 			if isRestricted[reference.ID] {
 				m.closeVersion(reference)
+			} else if isExtended[reference.ID] && m.OnExtension != nil {
+				m.OnExtension(reference)
 			}
 		}
 	}

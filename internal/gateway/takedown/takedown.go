@@ -31,6 +31,8 @@ const (
 type Monitor struct {
 	// OnLookup, unless nil, receives the placements that are looked up after a gap. It must be set before Run.
 	OnLookup func(*video.Placement)
+	// OnExtension, unless nil, receives the open versions whose availability was extended. It must not block, and must be set before Run.
+	OnExtension func(video.Reference)
 
 	catalog           *catalog.Catalog
 	openVersions      iter.Seq[video.Reference]

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -105,5 +107,61 @@ func TestRequestThatJoinsASlowOpenSeesALaterDelete(t *testing.T) {
 			joined <- err
 		}()
 		require.ErrorIs(t, <-joined, kv.ErrNotFound)
+	})
+}
+
+func TestPendingExtensionStopsNoStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, record := memoryetcd.Start(t, 1).Connect(), catalogtest.NewRecord("pilot", 1)
+		store.SetFormatLevel(cluster.FormatLevel)
+		var lacksMarkers atomic.Bool
+		store.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error {
+			if lacksMarkers.Load() {
+				return catalog.ErrTooFewMarkers
+			}
+			return nil
+		})
+		setEnd := func(until time.Time) error {
+			_, err := store.EditAvailability(t.Context(), "pilot", video.Precondition{}, func(availability *video.Availability) error {
+				availability.Until = until
+				return nil
+			})
+			time.Sleep(2 * time.Second)
+			return err
+		}
+		until := time.Now().Add(time.Hour).UTC()
+		require.NoError(t, catalogtest.Commit(t.Context(), store, record))
+		require.NoError(t, setEnd(until))
+		table := NewTable(store, nil, 1<<20, nil)
+		go table.Takedowns.Run(t.Context())
+		time.Sleep(1500 * time.Millisecond)
+		placement, err := store.GetVersion(t.Context(), record.Reference())
+		require.NoError(t, err)
+		version, lease := table.newVersion(placement), takedown.NewLease(&placement.Record, time.Now())
+		table.versions.Set(record.Version, version)
+		requireStream := func(expectedEnd time.Time) {
+			t.Helper()
+			require.True(t, table.IsOpen(record.Version))
+			_, err := table.OpenReference(t.Context(), record.Reference(), time.Now())
+			require.NoError(t, err)
+			require.NoError(t, table.Takedowns.RenewLease(t.Context(), &lease))
+			synctest.Wait()
+			require.WithinDuration(t, expectedEnd, version.GetPlacement().Availability.Until, 0)
+		}
+
+		require.NoError(t, setEnd(until.Add(time.Hour)))
+		requireStream(until.Add(time.Hour))
+
+		lacksMarkers.Store(true)
+		require.ErrorIs(t, setEnd(until.Add(2*time.Hour)), catalog.ErrTooFewMarkers)
+		requireStream(until.Add(time.Hour))
+		lacksMarkers.Store(false)
+		time.Sleep(refreshRetryInterval)
+		requireStream(until.Add(2 * time.Hour))
+
+		lacksMarkers.Store(true)
+		require.ErrorIs(t, setEnd(until), catalog.ErrTooFewMarkers)
+		require.False(t, table.IsOpen(record.Version), "a shorter period is a takedown")
+		require.ErrorIs(t, table.Takedowns.RenewLease(t.Context(), &lease), kv.ErrUnavailable)
 	})
 }

@@ -117,6 +117,11 @@ func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metr
 			version.updatePlacement(placement)
 		}
 	}
+	table.Takedowns.OnExtension = func(reference video.Reference) {
+		if version := table.FindOpen(reference.Version); version != nil {
+			go table.refreshOrPostpone(version)
+		}
+	}
 	table.CatalogLookups = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "catalog_lookups_total", Help: "Catalog reads for starts and running streams."})
 	table.manifestReads = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "manifest_reads_total", Help: "Manifests read from storage nodes."})
 	return table
@@ -158,13 +163,16 @@ func (t *Table) OpenReference(ctx context.Context, reference video.Reference, no
 	}
 	// The next time is set before the catalog is read, so a change during the read is not lost.
 	if due := version.refreshAt.Load(); getMonotonicNanoseconds(now) >= due && version.refreshAt.CompareAndSwap(due, getMonotonicNanoseconds(now.Add(refreshInterval))) {
-		go func() {
-			if t.Refresh(context.Background(), version) != nil {
-				version.refreshAt.Store(getMonotonicNanoseconds(time.Now().Add(refreshRetryInterval)))
-			}
-		}()
+		go t.refreshOrPostpone(version)
 	}
 	return version, t.CheckEvidence(ctx, version, takedown.MaxEvidenceAge)
+}
+
+// refreshOrPostpone leaves a failed refresh to a later use of the version.
+func (t *Table) refreshOrPostpone(version *Version) {
+	if t.Refresh(context.Background(), version) != nil {
+		version.refreshAt.Store(getMonotonicNanoseconds(time.Now().Add(refreshRetryInterval)))
+	}
 }
 
 // CheckEvidence returns nil if the version's placement reflects every takedown and change of availability that is older than maxAge.

@@ -233,8 +233,9 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 	if next.Current == nil && !isRemoval || next.Deletions != s.Deletions {
 		prepared.operations = append(prepared.operations, putDeletions(s.ID, next.Deletions))
 	}
-	if events.RestrictionOrder > 0 {
-		prepared.operations = append(prepared.operations, putRestriction(Restriction{Reference: video.Reference{ID: s.ID}, Order: events.RestrictionOrder}))
+	if order := max(events.RestrictionOrder, events.ExtensionOrder); order > 0 {
+		restriction := Restriction{Reference: video.Reference{ID: s.ID}, Order: order, IsExtension: events.RestrictionOrder == 0}
+		prepared.operations = append(prepared.operations, putRestriction(restriction))
 	}
 	return transition{next, result, prepared}, nil
 }

@@ -35,6 +35,8 @@ type Restriction struct {
 	video.Reference
 	// Order, without a version, outdates each lookup of the ID whose video.Placement.GetVideoOrder is lower.
 	Order uint64 `cbor:",omitempty"`
+	// IsExtension means that the change at Order forbids nothing, so an outdated lookup stays usable. v0.8.0 ignores it.
+	IsExtension bool `cbor:",omitempty"`
 }
 
 func putRestriction(restriction Restriction) clientv3.Op {

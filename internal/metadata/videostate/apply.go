@@ -52,9 +52,10 @@ func (t *transition) setCurrent(operation Operation, successor *video.Record, re
 		t.Replaced.ExpiresAt = t.Now.Add(retainFor)
 	}
 	if previous != nil && !successor.Availability.Equal(previous.Availability) {
-		marker.Availability, t.RestrictionOrder = &successor.Availability, successor.GetCommitOrder()
-		if successor.Availability.Restricts(previous.Availability) {
-			marker.Notice = t.newNotice(EventAvailabilityRestricted, successor, successor.GetCommitOrder())
+		if marker.Availability = &successor.Availability; successor.Availability.Restricts(previous.Availability) {
+			t.RestrictionOrder, marker.Notice = successor.GetCommitOrder(), t.newNotice(EventAvailabilityRestricted, successor, successor.GetCommitOrder())
+		} else {
+			t.ExtensionOrder = successor.GetCommitOrder()
 		}
 	}
 	t.replaceRetained(successor.Version, t.Replaced)

@@ -155,7 +155,8 @@ func (h *history) toggleWithdrawal() {
 	events, err := h.applyAction(videostate.SetAvailability{Availability: h.live.availability})
 	require.NoError(h, err)
 	require.Equal(h, h.live.availability.IsWithdrawn, events.Markers[0].Notice != nil)
-	require.Equal(h, h.state.Current.GetCommitOrder(), events.RestrictionOrder)
+	require.Equal(h, h.live.availability.IsWithdrawn, events.RestrictionOrder > 0)
+	require.Equal(h, h.state.Current.GetCommitOrder(), events.RestrictionOrder+events.ExtensionOrder)
 }
 
 func (h *history) removeVersion(target *uploadedVersion) {

@@ -130,6 +130,8 @@ type Events struct {
 	Removals []Removal
 	// RestrictionOrder, unless 0, makes gateways repeat the lookups whose video.Placement.GetVideoOrder is lower.
 	RestrictionOrder uint64
+	// ExtensionOrder, unless 0, is that of a change of the availability that forbids no further time.
+	ExtensionOrder uint64
 }
 
 // Removal has the video.Marker.RemovalOrder of a version.
