@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/sovira/vodstore/internal/model"
+import (
+	"math"
+
+	"github.com/sovira/vodstore/internal/model"
+)
 
 // journal/replica-build-rate.md has the reasons for these values.
 const (
@@ -14,7 +18,9 @@ const (
 	discoverySeconds = 10
 	// Lending begins after minOverloadSeconds.
 	minOverloadSeconds = 30
-	// It pauses after as long as the overload had lasted, or maxLeaseSeconds, until the cluster is full again.
+	// It pauses once the attempts are noiseDeviations standard deviations below subsidedShare of their peak.
+	subsidedShare, noiseDeviations = 0.7, 4
+	// It also pauses after as long as the overload had lasted, or maxLeaseSeconds, until the cluster is full again.
 	maxLeaseSeconds                                         = 2 * 3600
 	lendingTimeConstantSeconds, turnoverTimeConstantSeconds = 10, 120
 )
@@ -34,6 +40,8 @@ type lending struct {
 	overloadSeconds float64
 	// leaseSeconds remain until the overload must show itself without lending. Lending causes refusals, and those cause retries.
 	leaseSeconds float64
+	// peakAttemptRate is that of the present lease. holdSeconds remain until the next may begin.
+	peakAttemptRate, holdSeconds float64
 	// share is the fraction of the admission limit that is lent.
 	share float64
 }
@@ -57,6 +65,19 @@ func (l *lending) addSample(present *totals, refusedShare, elapsed float64) {
 	l.previousViewerCount = present.viewerCount
 }
 
+// advanceLease ends the lease when the demand falls. What remains may be only the retries that lending causes.
+func (l *lending) advanceLease(elapsed float64) {
+	l.leaseSeconds, l.holdSeconds = l.leaseSeconds-elapsed, l.holdSeconds-elapsed
+	noise := noiseDeviations * math.Sqrt(l.peakAttemptRate/(2*lendingTimeConstantSeconds))
+	if l.leaseSeconds <= 0 {
+		l.peakAttemptRate = l.attemptRate
+	} else if l.attemptRate < subsidedShare*l.peakAttemptRate-noise {
+		l.leaseSeconds, l.holdSeconds = 0, minOverloadSeconds
+	} else {
+		l.peakAttemptRate = max(l.peakAttemptRate, l.attemptRate)
+	}
+}
+
 // lendHeadroom advances by elapsed seconds, and returns the part of headroom that remains for starts.
 func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction, elapsed float64) float64 {
 	limit, neededHeadroom := max(present.presentLoad+headroom, 1e-9), max(model.PlanSeconds*present.offeredLoad, 1e-9)
@@ -64,10 +85,10 @@ func (l *lending) lendHeadroom(headroom float64, present *totals, usefulFraction
 	replacedLoad := minReplacedShare * neededHeadroom * departureShare * present.viewerCount / max(l.attemptRate, 1e-9)
 	remaining := max(headroom-l.share*limit, min(headroom, replacedLoad))
 	l.addSample(present, max(0, 1-remaining/neededHeadroom), elapsed)
-	l.leaseSeconds -= elapsed
+	l.advanceLease(elapsed)
 	if l.refusalRate <= minRefusedShare*l.attemptRate {
 		l.overloadSeconds = max(0, l.overloadSeconds-elapsed*headroom/limit)
-	} else if l.overloadSeconds += elapsed; headroom < neededHeadroom {
+	} else if l.overloadSeconds += elapsed; headroom < neededHeadroom && l.holdSeconds <= 0 {
 		l.leaseSeconds = min(l.overloadSeconds, maxLeaseSeconds)
 	}
 	var target float64

@@ -84,3 +84,23 @@ func TestIdleHoursResetThePaybackTime(t *testing.T) {
 	audience.run(12*3600, 0.5, 0)
 	require.Zero(t, audience.overloadSeconds)
 }
+
+func TestLendingDoesNotProlongTheRefusalsAfterASurge(t *testing.T) {
+	countRefusingSeconds := func(surgeSeconds int, retryFraction, usefulFraction float64) (lastSecond int) {
+		audience := lendingAudience{retryFraction: retryFraction}
+		audience.run(2000, 0.75, usefulFraction)
+		audience.run(surgeSeconds, 4, usefulFraction)
+		for second := range 2000 {
+			if audience.run(1, 0.75, usefulFraction) > 0.1 || audience.retriedLoad > 0 {
+				lastSecond = second
+			}
+		}
+		return lastSecond
+	}
+	for _, surgeSeconds := range []int{50, 80, 200, 700} {
+		for _, retryFraction := range []float64{0, 0.7, 0.9, 0.95} {
+			withLending, withoutLending := countRefusingSeconds(surgeSeconds, retryFraction, 1), countRefusingSeconds(surgeSeconds, retryFraction, 0)
+			require.LessOrEqual(t, withLending, withoutLending+20, "surge_seconds=%d retry_fraction=%v", surgeSeconds, retryFraction)
+		}
+	}
+}
