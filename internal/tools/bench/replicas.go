@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -42,7 +43,7 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 func (t *trial) waitForReplicas(ctx context.Context) error {
 	var previous api.ReplicaStatus
 	var loggedAt time.Time
-	unsettledAt := time.Now()
+	unsettledAt, minPendingCount := time.Now(), math.MaxInt
 	isMeasured, isFlashEmptied := false, false
 	for progressAt := time.Now(); time.Since(progressAt) < replicaTimeout; wait.Sleep(ctx, time.Second) {
 		if !isMeasured {
@@ -58,7 +59,9 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 			return err
 		}
 		current := status.Replicas
-		if float64(current.Bytes) < filledShare*float64(current.BudgetBytes) || current.FlashPendingBytes+current.MemoryPendingBytes > 0 ||
+		// A new leader has no budget until its first ranking.
+		isFilled := current.BudgetBytes > 0 && float64(current.Bytes) >= filledShare*float64(current.BudgetBytes)
+		if !isFilled || current.FlashPendingBytes+current.MemoryPendingBytes > 0 ||
 			current.Bytes != previous.Bytes && t.scenario.Catalog.History != nil {
 			unsettledAt = time.Now()
 		}
@@ -77,6 +80,10 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 		}
 		if current.Bytes != previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes || current.MemoryPendingBytes < previous.MemoryPendingBytes {
 			progressAt = time.Now()
+		}
+		// The first tasks of a version copy nothing. Tasks that fail and are queued again are no progress.
+		if pendingCount := current.Progress.Pending; pendingCount > 0 && pendingCount < minPendingCount {
+			minPendingCount, progressAt = pendingCount, time.Now()
 		}
 		if previous = current; time.Since(loggedAt) > replicaLogInterval {
 			loggedAt = time.Now()
