@@ -21,3 +21,26 @@ func TestReportedBufferDoesNotLiftTheRateLimit(t *testing.T) {
 	}
 	require.Less(t, grantedCount, 5*seconds/2)
 }
+
+func TestRateReturnsSoonAfterExcessSeeks(t *testing.T) {
+	var stream Stream
+	for index := range 1000 {
+		timing := advanceStream(&stream, float64(index)/10, float64(index*1000), cmcd.Data{})
+		require.True(t, timing.IsExcess || index < 100, "seek %d", index)
+	}
+	require.False(t, advanceStream(&stream, 102.5, 0, cmcd.Data{}).IsExcess)
+}
+
+func TestFrequentSeeksOpenFewWindows(t *testing.T) {
+	for intervalSeconds, expectedCount := range map[float64]int{0.5: 35, 4: 200} {
+		var stream Stream
+		windowCount := 0
+		for index := range 200 {
+			if !advanceStream(&stream, float64(index)*intervalSeconds, float64(index*1000), cmcd.Data{}).IsFrequentSeek {
+				windowCount++
+			}
+		}
+		require.InDelta(t, expectedCount, windowCount, 1)
+		require.False(t, advanceStream(&stream, 199*intervalSeconds, 199*1000+4, cmcd.Data{Startup: true}).IsFrequentSeek, "the next segment opens a window")
+	}
+}

@@ -38,6 +38,13 @@ const (
 	maxBurst = 4 * time.Minute
 	// maxFillBurst is maxPlayerBuffer of video, audio and subtitles. A reported buffer alone proves nothing.
 	maxFillBurst = 3 * maxPlayerBuffer
+	// An excess request that continues no track suspends the stream's rate for excessPenalty. Each of the few
+	// requests that the many clients of a shared stream could be granted would cost as much as a start.
+	excessPenalty = 2 * time.Second
+	// A player aborts its requests when it seeks, so a seek beside maxPendingCount requests is another client's.
+	maxPendingCount = 6
+	// A seek opens a window once in seekWindowInterval, after a burst of maxSeekWindowBurst.
+	seekWindowInterval, maxSeekWindowBurst = 4 * time.Second, 10
 )
 
 // Request is a request for the media time [Start, Start+Duration) of one rendition.
@@ -45,6 +52,8 @@ type Request struct {
 	Start, Duration time.Duration
 	Rendition       int
 	Report          cmcd.Data
+	// pendingCount is the number of the stream's other requests for segments that are still loading.
+	pendingCount int
 }
 
 // Timing is when a viewer needs a segment.
@@ -59,6 +68,8 @@ type Timing struct {
 	IsRepeated bool
 	// IsExcess means that the request is beyond one viewer's rate, which admission has not granted.
 	IsExcess bool
+	// IsFrequentSeek marks a seek that another will probably follow before a window would be used.
+	IsFrequentSeek bool
 	// IsScrubbing means that the stream has requested a picture of trick play since its last segment of rendition 0.
 	IsScrubbing bool
 	// IsFirst marks the first request after this gateway has admitted the stream.
@@ -89,6 +100,7 @@ type Stream struct {
 	steadySlack time.Duration
 	// Filling a buffer, other files and trick play have buckets of their own, so that none delays a seek.
 	segmentTokens, fillTokens, fileTokens, pictureTokens tokenBucket
+	seekWindowTokens                                     tokenBucket
 }
 
 // RecordStart notes that this gateway has admitted the stream.
@@ -111,8 +123,14 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 	}
 	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek, IsRepeated: isRepeated}
 	isFillingBuffer := isInOrder && sufficientSlack < slack && slack <= maxPlayerBuffer && s.fillTokens.takeTokens(request.Duration, maxFillBurst, now)
-	if !isFillingBuffer && !s.segmentTokens.takeTokens(request.Duration, maxBurst, now) {
+	isJump := isSeek && !isInOrder
+	if isJump && request.pendingCount >= maxPendingCount || !isFillingBuffer && !s.segmentTokens.takeTokens(request.Duration, maxBurst, now) {
 		timing = newExcessTiming(now)
+		if !isInOrder {
+			s.segmentTokens.refilledAt = now.Add(maxBurst/maxSpeed + excessPenalty)
+		}
+	} else if isJump {
+		timing.IsFrequentSeek = !s.seekWindowTokens.addDebt(seekWindowInterval, maxSeekWindowBurst*seekWindowInterval, now)
 	}
 	s.isScrubbing = s.isScrubbing && request.Rendition != 0
 	timing.IsFirst, timing.IsScrubbing = !s.startedAt.IsZero(), s.isScrubbing
@@ -222,13 +240,18 @@ func (s *Stream) recordSlack(slack time.Duration) (limited time.Duration, isEarl
 	return slack, isEarly
 }
 
-// tokenBucket meters media time at maxSpeed.
+// tokenBucket meters requests by the time that it takes to refill.
 type tokenBucket struct{ refilledAt time.Time }
 
-// takeTokens reports whether a segment is within the rate, and debits it if so.
+// takeTokens reports whether a segment is within maxSpeed, and debits it if so.
 func (b *tokenBucket) takeTokens(duration, burst time.Duration, now time.Time) bool {
-	debt := max(b.refilledAt.Sub(now), 0) + min(duration, video.SegmentDuration)/maxSpeed
-	if debt > burst/maxSpeed {
+	return b.addDebt(min(duration, video.SegmentDuration)/maxSpeed, burst/maxSpeed, now)
+}
+
+// addDebt delays the refill by cost, unless that would then take longer than maxDebt.
+func (b *tokenBucket) addDebt(cost, maxDebt time.Duration, now time.Time) bool {
+	debt := max(b.refilledAt.Sub(now), 0) + cost
+	if debt > maxDebt {
 		return false
 	}
 	b.refilledAt = now.Add(debt)

@@ -67,12 +67,12 @@ func TestReportedDeadlinesOverrideInference(t *testing.T) {
 
 func TestRequestsBeyondOneViewersRateAreLast(t *testing.T) {
 	for name, test := range map[string]struct {
-		stride int
-		report cmcd.Data
+		stride, expectedCount int
+		report                cmcd.Data
 	}{
-		"in random order":    {stride: 1000},
-		"with false reports": {stride: 4, report: cmcd.Data{Startup: true}},
-		"from many clients":  {stride: 40, report: cmcd.Data{HasDeadline: true, Deadline: time.Minute}},
+		"in random order":    {stride: 1000, expectedCount: 61},
+		"with false reports": {stride: 4, expectedCount: 80, report: cmcd.Data{Startup: true}},
+		"from many clients":  {stride: 40, expectedCount: 61, report: cmcd.Data{HasDeadline: true, Deadline: time.Minute}},
 	} {
 		var state Stream
 		grantedCount := 0
@@ -83,7 +83,7 @@ func TestRequestsBeyondOneViewersRateAreLast(t *testing.T) {
 				grantedCount++
 			}
 		}
-		require.InDelta(t, 80, grantedCount, 1, name)
+		require.InDelta(t, test.expectedCount, grantedCount, 1, name)
 	}
 	var scrubbing Stream
 	for index := range 200 {

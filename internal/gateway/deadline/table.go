@@ -33,6 +33,7 @@ type entry struct {
 	admittedAt   time.Time // zero unless this gateway has admitted the stream
 	excessSlots  *semaphore.Weighted
 	blockedCount atomic.Int32 // requests that wait for a slot
+	pendingCount atomic.Int32 // requests between Advance and EndRequest
 	// excessViewers is the media seconds per second of the excess requests, as of the last request.
 	excessViewers float64
 }
@@ -84,18 +85,22 @@ func (t *Table) GetStartTime(streamID uint64) time.Time {
 	return current.admittedAt
 }
 
-// Advance records a request of a stream and returns its timing.
+// Advance records a request of a stream and returns its timing. The caller must call EndRequest once the segment is loaded.
 func (t *Table) Advance(streamID uint64, request Request, now time.Time) Timing {
 	current := t.getEntry(streamID)
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	current.excessViewers = current.getExcessViewers(now)
+	request.pendingCount = int(current.pendingCount.Add(1)) - 1
 	timing := current.stream.Advance(request, now)
 	if timing.IsExcess {
 		current.excessViewers += request.Duration.Seconds() / excessTimeConstant.Seconds()
 	}
 	return timing
 }
+
+// EndRequest ends a request that was passed to Advance. If its entry has expired, the new one counts too few.
+func (t *Table) EndRequest(streamID uint64) { t.getEntry(streamID).pendingCount.Add(-1) }
 
 // RecordFileRead is Stream.RecordFileRead.
 func (t *Table) RecordFileRead(streamID uint64, now time.Time) Timing {

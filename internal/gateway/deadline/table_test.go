@@ -14,6 +14,7 @@ func TestSharedStreamCountsItsClientsAndQueuesThem(t *testing.T) {
 	// 600 clients request 150 segments per second.
 	for index := range 150 * 20 {
 		table.Advance(1, Request{Start: time.Duration(index*37%150) * 4 * time.Second, Duration: 4 * time.Second}, getTime(float64(index)/150))
+		table.EndRequest(1)
 	}
 	require.InDelta(t, 600, table.CountViewers(getTime(20)), 15)
 
@@ -39,7 +40,9 @@ func TestStreamsOfALostGatewayCountAtMostOnce(t *testing.T) {
 		for streamID := range uint64(streamCount) {
 			for index := range 16 { // Video and audio alternate.
 				start := time.Duration(100+index/2) * 4 * time.Second
-				tables[random.IntN(gatewayCount)].Advance(streamID, Request{Start: start, Duration: 4 * time.Second, Rendition: index % 2}, getTime(start.Seconds()))
+				table := tables[random.IntN(gatewayCount)]
+				table.Advance(streamID, Request{Start: start, Duration: 4 * time.Second, Rendition: index % 2}, getTime(start.Seconds()))
+				table.EndRequest(streamID)
 			}
 		}
 		viewerCount := 0

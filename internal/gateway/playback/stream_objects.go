@@ -70,5 +70,15 @@ func (s *streamRequest) readObject() (*buffer.Buffer, error) {
 }
 
 func (s *streamRequest) newReadPriority(objectIndex int) fetch.Priority {
-	return fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(objectIndex), Work: &s.work}
+	priority := s.timing.getReadPriority(&s.work)
+	priority.Sequence = s.describeSequence(objectIndex)
+	return priority
+}
+
+// getReadPriority gives an excess request the class of downloads, which is no part of the backlogs that refuse starts.
+func (t *loadTiming) getReadPriority(work *model.DiskWork) fetch.Priority {
+	if t.IsExcess {
+		return fetch.Priority{Background: true, Download: true, Work: work}
+	}
+	return fetch.Priority{Deadline: t.Deadline, Work: work}
 }

@@ -31,6 +31,9 @@ func (s *streamRequest) describeSequence(index int) fetch.Sequence {
 	if s.version.Layout.Manifest.Package != nil {
 		s.adaptToPackage(&sequence, index)
 	}
+	if s.timing.IsFrequentSeek {
+		sequence.End = index + 1
+	}
 	sequence.MaxLength = s.server.admission.LimitWindowLength(sequence.MaxLength)
 	return sequence
 }

@@ -29,6 +29,7 @@ type loadTiming struct {
 	deadline.Timing
 	tracked    demand.Request
 	hasStarved bool // by the player's report
+	isPending  bool // until deadline.Table.EndRequest
 	signal     shedding.Signal
 	// releaseExcessSlot is set if IsExcess is.
 	releaseExcessSlot func()
@@ -44,14 +45,18 @@ func (s *streamRequest) beginLoad() error {
 		report = cmcd.Read(s.request)
 		s.timing = loadTiming{Timing: server.streams.Advance(s.streamID, deadline.Request{
 			Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: report,
-		}, s.arrivedAt)}
+		}, s.arrivedAt), isPending: true}
 	case hls.KindOther:
 		s.timing = loadTiming{Timing: server.streams.RecordFileRead(s.streamID, s.arrivedAt)}
 	default:
 		s.timing = loadTiming{Timing: deadline.NewStartTiming(s.arrivedAt)}
 	}
 	if s.timing.IsExcess {
-		return s.acquireExcessSlot()
+		err := s.acquireExcessSlot()
+		if err != nil {
+			s.endSegmentRequest()
+		}
+		return err
 	} else if s.resource.Kind != hls.KindSegment {
 		return nil
 	}
@@ -82,7 +87,14 @@ func (s *streamRequest) acquireExcessSlot() (err error) {
 	return nil
 }
 
+func (s *streamRequest) endSegmentRequest() {
+	if s.timing.isPending {
+		s.server.streams.EndRequest(s.streamID)
+	}
+}
+
 func (s *streamRequest) endLoad() {
+	s.endSegmentRequest()
 	if s.timing.IsExcess {
 		s.timing.releaseExcessSlot()
 	}

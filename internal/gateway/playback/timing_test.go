@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 )
 
@@ -37,4 +38,26 @@ func TestExcessRequestWithoutAProxyWaitsForItsSlot(t *testing.T) {
 		}
 		require.Equal(t, time.Minute, time.Since(startedAt))
 	})
+}
+
+func TestExcessReadsAreNoForegroundWork(t *testing.T) {
+	stream := &streamRequest{timing: loadTiming{Timing: deadline.Timing{IsExcess: true, Deadline: time.Now().Add(time.Minute)}}}
+	require.Equal(t, fetch.Priority{Background: true, Download: true, Work: &stream.work}, stream.newReadPriority(0))
+}
+
+func TestSeekBesideManyLoadingRequestsIsExcess(t *testing.T) {
+	server, startedAt := &Server{streams: deadline.NewTable()}, time.Now()
+	seek := func(index int) deadline.Timing {
+		return server.streams.Advance(0, deadline.Request{Start: time.Duration(index) * time.Hour, Duration: 4 * time.Second}, startedAt.Add(time.Duration(index)*time.Minute))
+	}
+	for index := range 6 {
+		require.False(t, seek(index).IsExcess)
+	}
+	stream := &streamRequest{server: server, request: httptest.NewRequest(http.MethodGet, "/", nil), arrivedAt: startedAt.Add(6 * time.Minute)}
+	stream.resource = hls.Resource{Kind: hls.KindSegment, Duration: 4 * time.Second}
+	require.NoError(t, stream.beginLoad())
+	require.True(t, stream.timing.IsExcess)
+	stream.endLoad()
+	server.streams.EndRequest(0)
+	require.False(t, seek(7).IsExcess)
 }

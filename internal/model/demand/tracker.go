@@ -90,7 +90,7 @@ type Delivery struct {
 	// IsAuxiliary marks a request that adds no media time: one that failed, for an init segment, or for the
 	// audio of an object that holds the video too.
 	IsAuxiliary bool
-	// IsExcess marks a request that admission has not granted, and that commits no capacity.
+	// IsExcess marks a request that admission has not granted. It commits no capacity, and its reads are no foreground work.
 	IsExcess bool
 	// IsFirst marks a stream's first request that no CDN has served.
 	IsFirst bool
@@ -125,15 +125,14 @@ func (t *Tracker) getViewing() *model.Viewing {
 
 // RecordDelivery counts an object. Its disk work is spread over the time for which its window plays.
 func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) {
+	if delivery.IsExcess {
+		return
+	}
 	work, windowLength := delivery.Work, max(delivery.Work.WindowLength, 1)
 	request, reads := model.Traffic{Requests: 1}, work.CountTraffic()
 	position := float64(min(max(delivery.Position, 0), placement.Duration)) / float64(max(placement.Duration, 1))
 	segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
-		if delivery.IsExcess {
-			counts.report.Delivered.Add(reads, 1)
-			return
-		}
 		if delivery.IsFirst {
 			t.getViewing().Starts[placement.ID]++
 			t.viewing.Profile.AddStart(placement.Duration)

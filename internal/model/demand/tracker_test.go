@@ -139,3 +139,10 @@ func TestDeparturesAfterAStartOrBeforeTheEndAreNotSettled(t *testing.T) {
 		assert.Equal(t, test.expectedCount, count, name)
 	}
 }
+
+// The planner compares the delivered work with the disks' foreground time.
+func TestExcessReadsAreNotReported(t *testing.T) {
+	tracker, now := createTracker()
+	tracker.RecordDelivery(createPlacement(), Delivery{Work: model.DiskWork{Operations: 8}, PlayedAt: *now, IsExcess: true})
+	assert.Empty(t, tracker.TakeReport().Videos)
+}
