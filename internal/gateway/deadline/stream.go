@@ -68,6 +68,8 @@ type Timing struct {
 	IsRepeated bool
 	// IsExcess means that the request is beyond one viewer's rate, which admission has not granted.
 	IsExcess bool
+	// IsSeek marks an urgent request with which a known stream leaves its position.
+	IsSeek bool
 	// IsFrequentSeek marks a seek that another will probably follow before a window would be used.
 	IsFrequentSeek bool
 	// IsScrubbing means that the stream has requested a picture of trick play since its last segment of rendition 0.
@@ -130,6 +132,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 			s.segmentTokens.refilledAt = now.Add(maxBurst/maxSpeed + excessPenalty)
 		}
 	} else if isJump {
+		timing.IsSeek = !s.origin.IsZero()
 		timing.IsFrequentSeek = !s.seekWindowTokens.addDebt(seekWindowInterval, maxSeekWindowBurst*seekWindowInterval, now)
 	}
 	s.isScrubbing = s.isScrubbing && request.Rendition != 0

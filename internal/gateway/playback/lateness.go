@@ -22,14 +22,16 @@ func (m *latenessMeter) beginRequest(request *loadTiming) {
 	m.dueAt[request] = request.PlayedAt
 }
 
-// endRequest ignores a request without beginRequest.
-func (m *latenessMeter) endRequest(request *loadTiming) {
+// endRequest returns false for a request without beginRequest, and ignores it.
+func (m *latenessMeter) endRequest(request *loadTiming) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if dueAt, found := m.dueAt[request]; found {
+	dueAt, found := m.dueAt[request]
+	if found {
 		m.seconds.Add(max(0, time.Since(dueAt).Seconds()))
 		delete(m.dueAt, request)
 	}
+	return found
 }
 
 // countOpenRequests adds their lateness up to now.

@@ -19,7 +19,7 @@ func (s *streamRequest) selectSignal(isBufferReported bool) {
 	}
 	request := shedding.Request{
 		StreamID: s.streamID, Start: s.resource.Start, Duration: s.resource.Duration,
-		Buffer: s.timing.PlayedAt.Sub(s.arrivedAt), IsReported: isBufferReported, IsUrgent: s.timing.IsUrgent,
+		Buffer: s.timing.PlayedAt.Sub(s.arrivedAt), IsReported: isBufferReported, IsUrgent: s.timing.IsUrgent, IsSeek: s.timing.IsSeek,
 	}
 	stored := s.version.Layout.Manifest
 	isMainTrack := s.resource.Rendition == 0

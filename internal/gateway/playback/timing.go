@@ -63,6 +63,9 @@ func (s *streamRequest) beginLoad() error {
 	if !s.timing.IsUrgent {
 		server.lateness.beginRequest(&s.timing)
 	}
+	if s.timing.IsSeek {
+		s.timing.Deadline = s.timing.Deadline.Add(server.shedder.GetSeekDelay())
+	}
 	s.timing.hasStarved = report.HasStarved
 	s.selectSignal(report.HasDeadline)
 	placement := s.version.GetPlacement()
@@ -98,7 +101,9 @@ func (s *streamRequest) endLoad() {
 	if s.timing.IsExcess {
 		s.timing.releaseExcessSlot()
 	}
-	s.server.lateness.endRequest(&s.timing)
+	if s.server.lateness.endRequest(&s.timing) {
+		s.server.shedder.RecordSegment(s.timing.PlayedAt)
+	}
 	s.server.demand.EndRequest(s.timing.tracked)
 }
 

@@ -34,8 +34,8 @@ type Request struct {
 	// Buffer is what the player has left to play. Unless IsReported, it is inferred for normal speed.
 	Buffer     time.Duration
 	IsReported bool
-	// IsUrgent marks a start or a seek.
-	IsUrgent bool
+	// IsUrgent marks a start or a seek, and IsSeek only the latter.
+	IsUrgent, IsSeek bool
 	// Bitrates are the rungs in ascending order, in bit/s, and Bitrate is the requested one. A single rendition needs neither.
 	Bitrates []float64
 	Bitrate  float64
@@ -59,6 +59,7 @@ type Signal struct {
 type Shedder struct {
 	now         func() time.Time
 	drawUniform func() float64
+	seeks       seekLevel
 
 	// mutex guards the following fields.
 	mutex            sync.Mutex
@@ -80,6 +81,7 @@ func (s *Shedder) SetPlan(plan *model.Plan) {
 	defer s.mutex.Unlock()
 	if plan.Admission.GatewayCount > 0 && plan.ID != s.planID {
 		s.plan, s.planID, s.planAt = plan.Shedding, plan.ID, s.now()
+		s.seeks.update(&s.plan)
 	}
 }
 
@@ -116,7 +118,7 @@ func (s *Shedder) SelectSignal(request Request) (signal Signal) {
 			excludedBitrate = s.advanceProbe(current, &request, plan.ProbeShare, now)
 		}
 	}
-	signal = current.selectSignal(&request, excludedBitrate, plan.DefersFilling, now)
+	signal = current.selectSignal(&request, excludedBitrate, plan.DefersFilling, s.seeks.value, now)
 	if request.isLadder() {
 		signal.MaxBitrate = cmp.Or(signal.MaxBitrate, UnlimitedBitrate)
 		signal.SheddableShare = 1 - request.Bitrates[0]/request.Bitrate

@@ -29,6 +29,8 @@ const (
 type stream struct {
 	requestedAt time.Time
 	start, end  time.Duration // of the last segment
+	// seekPeriodEnd is the media time of the last seek plus seekPeriod, or 0.
+	seekPeriodEnd time.Duration
 	// bitrates are those of the last two requests. An audio track that is also a variant alternates with the video.
 	bitrates [2]float64
 
@@ -57,6 +59,9 @@ func (s *stream) recordRequest(request *Request, now time.Time) (isContiguous bo
 	} else {
 		s.buffer.reset(request, now)
 	}
+	if request.IsSeek {
+		s.seekPeriodEnd = request.Start + seekPeriod
+	}
 	if !isContiguous || request.Bitrate != s.bitrates[0] && request.Bitrate != s.bitrates[1] {
 		s.windowEnd = 0
 	}
@@ -82,7 +87,7 @@ func (s *stream) updateLimit(request *Request, plan *model.SheddingPlan) {
 }
 
 // selectSignal keeps the stream below excludedBitrate, unless that is 0.
-func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersFilling bool, now time.Time) (signal Signal) {
+func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersFilling bool, seekLevel float64, now time.Time) (signal Signal) {
 	isFixed := !request.isLadder() || s.pacedTime >= pacingTimeout
 	if excludedBitrate > 0 && !isFixed {
 		signal = Signal{MaxBitrate: cmsdFactor * excludedBitrate, Hold: s.computePacingHold(request, excludedBitrate)}
@@ -92,10 +97,10 @@ func (s *stream) selectSignal(request *Request, excludedBitrate float64, defersF
 	} else {
 		s.ignoredCount = 0
 	}
-	if buffer := s.buffer.minBuffer; defersFilling && buffer > longBuffer {
+	if buffer, fillLimit := s.buffer.minBuffer, s.computeFillLimit(seekLevel); defersFilling && buffer > fillLimit {
 		hold := scaleDuration(request.Duration, neutralHoldFactor)
 		if isFixed {
-			hold = buffer - longBuffer + request.Duration
+			hold = buffer - fillLimit + request.Duration
 		}
 		signal.Hold = max(signal.Hold, limitHold(hold, request.Duration, buffer))
 	}

@@ -90,6 +90,9 @@ func (g *gateway) serveRequest(r *request) {
 	r.timing = r.stream.Advance(deadline.Request{
 		Start: r.getPosition(), Duration: video.SegmentDuration, Rendition: r.key.getRendition(), Report: r.report,
 	}, r.arrivedAt)
+	if r.timing.IsSeek {
+		r.timing.Deadline = r.timing.Deadline.Add(g.shedder.GetSeekDelay())
+	}
 	placement := r.key.video.copies.Placement
 	r.tracked = g.tracker.BeginRequest(placement, demand.SegmentRequest{
 		StreamID: uint64(r.knownWindow.readerID), IsFirst: r.timing.IsFirst, Remaining: placement.Duration - r.getPosition() - video.SegmentDuration,
@@ -98,7 +101,7 @@ func (g *gateway) serveRequest(r *request) {
 	if source := r.key.video; g.scenario.SharedCache.Bytes == 0 && r.key.getRendition() < len(source.bitrates) {
 		r.signal = g.shedder.SelectSignal(shedding.Request{
 			StreamID: r.streamID, Start: r.getPosition(), Duration: video.SegmentDuration, Bitrates: source.bitrates, Bitrate: source.bitrates[r.key.getRendition()],
-			Buffer: r.timing.PlayedAt.Sub(r.arrivedAt), IsReported: r.report.HasDeadline, IsUrgent: r.timing.IsUrgent,
+			Buffer: r.timing.PlayedAt.Sub(r.arrivedAt), IsReported: r.report.HasDeadline, IsUrgent: r.timing.IsUrgent, IsSeek: r.timing.IsSeek,
 		})
 	}
 	if g.cache.lookUp(r.key) {
@@ -136,6 +139,9 @@ func (r *request) end() {
 	}
 	r.hasEnded = true
 	r.gateway.tracker.EndRequest(r.tracked)
+	if !r.timing.IsUrgent {
+		r.gateway.shedder.RecordSegment(r.timing.PlayedAt)
+	}
 	if r.read != nil {
 		r.read.removeRequest(r)
 	}

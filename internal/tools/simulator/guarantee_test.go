@@ -128,6 +128,13 @@ func TestAdmittedStreamsSurviveMoreFrequentSeeks(t *testing.T) {
 	require.Less(t, runOnSlowDisks(t, "overload-frequent-seeks").StallRatio, 0.01)
 }
 
+func TestAdmittedStreamsSurviveSeeksBeyondTheReserve(t *testing.T) {
+	t.Parallel()
+	paused := runOnSlowDisks(t, "overload-frequent-seeks", "behavior_changes: [{at: 150s, seek_interval: 30s}]")
+	require.Less(t, paused.StallRatio, 0.01)
+	require.Less(t, paused.SeekP99Seconds, 15.0)
+}
+
 func TestAdmittedStreamsSurviveAGradualMassPause(t *testing.T) {
 	t.Parallel()
 	require.Less(t, runOnSlowDisks(t, "overload-hard-disk", "behavior_changes: [{at: 150s, pause_share: 0.6, pause: 150s, spread: 120s}]").StallRatio, 0.01)

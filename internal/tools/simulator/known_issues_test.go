@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAdmittedStreamsSurviveSeeksBeyondTheReserve(t *testing.T) {
+func TestAdmittedStreamsSurviveSwitchesBeyondTheReserve(t *testing.T) {
 	t.Parallel()
-	if ratio := runOnSlowDisks(t, "overload-frequent-seeks", "behavior_changes: [{at: 150s, seek_interval: 30s}]").StallRatio; ratio >= 0.01 {
+	if ratio := runOnSlowDisks(t, "overload-frequent-switches", "behavior_changes: [{at: 150s, switch_interval: 6s}]").StallRatio; ratio >= 0.01 {
 		t.Skipf("known issue viewers_change_behavior: stall_ratio=%.3f, expected under 0.01", ratio)
 	}
 }
