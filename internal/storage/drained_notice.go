@@ -16,6 +16,6 @@ func (s *server) handleDrainedNotice(_ context.Context, notice *control.DrainedN
 		return nil, fmt.Errorf("%s has revision %d of its registration, expected %d", s.Name, s.registration.Revision, notice.Revision)
 	}
 	s.registration.Mode = cluster.ModeDrained
-	s.markers.RecordDrain()
+	s.markers.SetDrained(true)
 	return &control.Empty{}, nil
 }

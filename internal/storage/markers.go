@@ -22,8 +22,8 @@ func (s *server) handleMarkerProcedures() {
 	s.markers = markerstore.New(markerstore.Config{
 		ClusterID: s.Credentials.ClusterID, ShardCount: s.Credentials.ShardCount,
 		Directories: s.config.DataDir, GetDiskStates: s.listDiskStates, ScheduleSync: s.scheduleMarkerSync, Now: time.Now, Logger: s.Logger,
-		GetIncarnation: s.getIncarnation, IsDrained: s.isDrained,
-		LocateCopy: func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
+		GetIncarnation: s.getIncarnation,
+		LocateCopy:     func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
 	})
 	handleProcedure(s, control.WriteMarkers, s.markers.WriteMarkers)
 	handleProcedure(s, control.ListMarkers, s.markers.ListMarkers)

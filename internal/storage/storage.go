@@ -231,6 +231,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 // applyRegistration requires the mutex.
 func (s *server) applyRegistration(registration cluster.Node) {
 	s.registration = registration
+	s.markers.SetDrained(registration.Mode == cluster.ModeDrained || registration.IsRetired)
 	s.applyDiskDrain(registration.DrainingDisk)
 	if s.config.AllowInjection {
 		s.queue.SetInjection(registration.Injection)

@@ -27,8 +27,9 @@ const (
 
 // Writer is safe for concurrent use.
 type Writer struct {
-	// GetRetiredNodes and Now, which returns the cluster's time, may be replaced before the first Write.
+	// These may be replaced before the first Write. Now returns the cluster's time.
 	GetRetiredNodes func() cluster.RetiredNodes
+	GetRegistryAge  func() time.Duration // of the last argument of SetNodes
 	Now             func() time.Time
 
 	client *http.Client
@@ -50,6 +51,7 @@ type nodeTable struct {
 // NewWriter returns a Writer for the registered nodes.
 func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
 	writer := &Writer{client: client, Now: time.Now, GetRetiredNodes: func() cluster.RetiredNodes { return nil }}
+	writer.GetRegistryAge = func() time.Duration { return 0 }
 	writer.SetNodes(nodes)
 	return writer
 }
@@ -57,7 +59,7 @@ func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
 // Attach makes the writes of store send markers. The caller passes each change of the registry to SetNodes.
 func Attach(store *catalog.Catalog, client *http.Client) *Writer {
 	writer := NewWriter(client, nil)
-	writer.GetRetiredNodes, writer.Now = store.GetKnownRetiredNodes, store.Now
+	writer.GetRetiredNodes, writer.GetRegistryAge, writer.Now = store.GetKnownRetiredNodes, store.GetRegistryAge, store.Now
 	store.SetMarkerWriter(writer.Write)
 	store.SetVersionCheck(writer.CheckNewVersion)
 	return writer
@@ -88,9 +90,19 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 	w.nodes.Store(table)
 }
 
+// loadNodes returns the table for a write that has been committed.
+func (w *Writer) loadNodes() *nodeTable {
+	age := w.GetRegistryAge() // It is read first, so the table is no older.
+	table := *w.nodes.Load()
+	if age > MaxDrainStateAge {
+		table.isKnownDrained = nil
+	}
+	return &table
+}
+
 // Write implements catalog.MarkerWriter. The next nodes on the ring replace those that fail or are slow.
 func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
-	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan nodeResult), done: make(chan struct{})}
+	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.loadNodes(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan nodeResult), done: make(chan struct{})}
 	defer close(write.done)
 	write.leased = w.listLeasedNodes(write.nodeTable)
 	ctx = context.WithoutCancel(ctx) // The catalog has committed, so the markers are due in any case.

@@ -95,7 +95,7 @@ func (p *Prover) CheckUnchanged(ctx context.Context, videoID string, position kv
 				continue
 			} else if answer.write.Commit.Compare(control.Commit{Incarnation: position.Incarnation, Revision: position.Revision}) > 0 {
 				return ErrChanged
-			} else if answer.write.CompleteAge >= time.Since(position.CurrentAt) && count.addAnswer(answer) {
+			} else if age := time.Since(position.CurrentAt); answer.write.CompleteAge >= age && count.addAnswer(answer, age) {
 				return nil
 			}
 		}
@@ -147,10 +147,11 @@ func newProofCount(table *nodeTable, videoID string, isAbsent bool) *proofCount 
 	return count
 }
 
-// addAnswer reports whether a quorum has answered.
-func (c *proofCount) addAnswer(answer writeAnswer) bool {
+// addAnswer reports whether a quorum has answered for a read of the given age.
+func (c *proofCount) addAnswer(answer writeAnswer, age time.Duration) bool {
+	mayBeOmitted := answer.write.WasDrained && answer.write.UndrainAge <= age+markers.MaxDrainStateAge
 	c.newNodeCount = max(c.newNodeCount, answer.write.NewNodeCount)
-	if c.clusterCount++; slices.Contains(c.rangeIDs, answer.node.ID) && !answer.write.WasDrained && answer.node.Mode != cluster.ModeDrained {
+	if c.clusterCount++; slices.Contains(c.rangeIDs, answer.node.ID) && !mayBeOmitted && answer.node.Mode != cluster.ModeDrained {
 		c.rangeCount++
 	}
 	unknownCount := c.newNodeCount + c.retiredCount

@@ -19,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
 // writeNodes answers with the result of getLastWrite, or fails for nil.
@@ -91,6 +92,9 @@ func TestNoVisibleWriteEscapesAProof(t *testing.T) {
 
 func TestProofNeedsAQuorumThatRemembersTheTimeSinceTheRead(t *testing.T) {
 	unchanged := control.LastWrite{Commit: control.Commit{Incarnation: 5, Revision: 10}, CompleteAge: 48 * time.Hour}
+	newUndrainedWrite := func(age time.Duration) *control.LastWrite {
+		return &control.LastWrite{CompleteAge: time.Hour, WasDrained: true, UndrainAge: age}
+	}
 	for name, example := range map[string]struct {
 		nodeCount, affectedCount video.NodeID
 		affected                 *control.LastWrite
@@ -103,6 +107,9 @@ func TestProofNeedsAQuorumThatRemembersTheTimeSinceTheRead(t *testing.T) {
 		"100 of 1,800 nodes are down":  {nodeCount: 1800, affectedCount: 100},
 		"5 nodes have restarted":       {nodeCount: 20, affectedCount: 5, age: time.Minute, affected: &control.LastWrite{CompleteAge: time.Second}, expectedError: "no quorum"},
 		"5 nodes have joined":          {nodeCount: 20, affectedCount: 20, affected: &control.LastWrite{CompleteAge: time.Hour, NewNodeCount: 5}, expectedError: "no quorum"},
+		"all were just undrained":      {nodeCount: 80, affectedCount: 80, age: time.Minute, affected: newUndrainedWrite(time.Minute + markers.MaxDrainStateAge), expectedError: "no quorum"},
+		"all were undrained earlier":   {nodeCount: 80, affectedCount: 80, age: time.Minute, affected: newUndrainedWrite(2 * time.Minute)},
+		"all are drained":              {nodeCount: 80, affectedCount: 80, affected: newUndrainedWrite(0), expectedError: "no quorum"},
 		"a later write":                {nodeCount: 20, affectedCount: 5, affected: &control.LastWrite{Commit: control.Commit{Incarnation: 5, Revision: 11}}, expectedError: "later write"},
 		"a later incarnation":          {nodeCount: 20, affectedCount: 5, affected: &control.LastWrite{Commit: control.Commit{Incarnation: 6}}, expectedError: "later write"},
 		"an earlier incarnation":       {nodeCount: 20, affectedCount: 20, affected: &control.LastWrite{Commit: control.Commit{Incarnation: 4, Revision: 99}, CompleteAge: time.Hour}},
@@ -189,4 +196,29 @@ func TestOverwriteDoesNotEscapeAQuorumOfRetiredNodes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The writer cannot read the registry, so it would miss an undrain of the 40 nodes that it does not reach.
+func TestWriterWithAnOldRegistryOmitsNoDrainedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux, nodes, store := http.NewServeMux(), createNodes(52), memoryetcd.Start(t, 1).Connect()
+		control.WriteMarkers.Handle(mux, func(ctx context.Context, _ *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+			if control.GetExpectedNodeID(ctx) <= 40 {
+				return nil, errUnreachable
+			}
+			return &control.WriteMarkersResult{}, nil
+		})
+		for index := range 40 {
+			nodes[index].Mode = cluster.ModeDrained
+		}
+		writer := markers.Attach(store, &http.Client{Transport: handlerTransport{mux}})
+		watcher := store.NewNodeWatcher(func([]cluster.Node) { writer.SetNodes(nodes) })
+		for range 2 {
+			watcher.Refresh(t.Context())
+			time.Sleep(markers.MaxDrainStateAge)
+			require.NoError(t, writeOverwrite(t.Context(), writer, "film", 52))
+			time.Sleep(time.Second)
+			require.ErrorIs(t, writeOverwrite(t.Context(), writer, "film", 52), catalog.ErrTooFewMarkers)
+		}
+	})
 }

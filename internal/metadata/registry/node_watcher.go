@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,8 +54,12 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 		return 0
 	}
 	defer w.lock.Release(1)
+	startedAt := time.Now()
 	token, revision, err := w.registry.shard.ReadRawValue(ctx, schema.RegistryKey)
-	if err != nil || token == w.reportedToken {
+	if err != nil {
+		return 0
+	} else if token == w.reportedToken {
+		w.registry.reportedAt.Store(&startedAt)
 		return 0
 	}
 	w.revision.Store(revision)
@@ -64,6 +69,7 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 		defer w.reportMutex.Unlock()
 		w.reportedToken = token
 		w.reportState(state)
+		w.registry.reportedAt.Store(&startedAt)
 	}
 	return len(state.nodes)
 }
@@ -107,6 +113,14 @@ func (w *NodeWatcher) reportState(state registryState) {
 	w.registry.SetFormatLevel(uint32(cluster.GetLowestFormatLevel(state.nodes)))
 	w.registry.retention.Store(int64(cluster.GetLongestRetention(state.nodes)))
 	w.report(state.nodes)
+}
+
+// GetRegistryAge returns the time for which the reports of a NodeWatcher may have missed changes. It is the largest duration before the first Refresh.
+func (r *Registry) GetRegistryAge() time.Duration {
+	if reportedAt := r.reportedAt.Load(); reportedAt != nil {
+		return time.Since(*reportedAt)
+	}
+	return math.MaxInt64
 }
 
 // GetKnownRetention returns the longest retention of the nodes that a NodeWatcher has last read, or 0.

@@ -4,6 +4,7 @@ package registry
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/sovira/vodstore/internal/metadata/election"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -26,6 +27,7 @@ type Registry struct {
 	formatLevel atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	retention   atomic.Int64
 	rosterLimit atomic.Uint32
+	reportedAt  atomic.Pointer[time.Time] // a NodeWatcher has reported every change from before it
 	// retiredNodes is replaced, never modified.
 	retiredNodes atomic.Pointer[cluster.RetiredNodes]
 }

@@ -30,6 +30,8 @@ type LastWrite struct {
 	NewNodeCount int `cbor:"3,keyasint,omitempty"`
 	// WasDrained means that writers may have omitted the node from its ranges.
 	WasDrained bool `cbor:"4,keyasint,omitempty"`
+	// UndrainAge is the time since the node has learned of the end of that drain. It is 0 before that, and from v0.8.0.
+	UndrainAge time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // Commit identifies a transaction of one shard.

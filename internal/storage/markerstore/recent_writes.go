@@ -21,6 +21,7 @@ type recentWrites struct {
 	current, previous           map[uint64]lastWrite
 	completeSince, currentSince time.Time
 	wasDrained                  bool
+	undrainedAt                 time.Time // zero unless the node was drained, and no longer is
 }
 
 type lastWrite struct {
@@ -66,11 +67,15 @@ func selectLaterCommit(commits ...control.Commit) control.Commit {
 	return slices.MaxFunc(commits, control.Commit.Compare)
 }
 
-// RecordDrain must be called when the node learns that it is drained. Writers then omit it from its ranges, also for some time after an undrain.
-func (s *Store) RecordDrain() {
+// SetDrained must be called whenever the node learns its mode. Writers omit a drained node from its ranges.
+func (s *Store) SetDrained(isDrained bool) {
 	s.writes.mutex.Lock()
 	defer s.writes.mutex.Unlock()
-	s.writes.wasDrained = true
+	if isDrained {
+		s.writes.wasDrained, s.writes.undrainedAt = true, time.Time{}
+	} else if s.writes.wasDrained && s.writes.undrainedAt.IsZero() {
+		s.writes.undrainedAt = time.Now()
+	}
 }
 
 // GetLastWrite implements control.GetLastWrite.
@@ -81,5 +86,8 @@ func (s *Store) GetLastWrite(_ context.Context, request *control.LastWriteReques
 	write := s.writes.getWrite(xxh3.HashString(request.VideoID))
 	answer.Commit, answer.WasDrained = selectLaterCommit(answer.Commit, write.commit), s.writes.wasDrained
 	answer.CompleteAge = min(time.Since(s.writes.completeSince), time.Since(write.unnumberedAt))
+	if !s.writes.undrainedAt.IsZero() {
+		answer.UndrainAge = time.Since(s.writes.undrainedAt)
+	}
 	return answer, nil
 }

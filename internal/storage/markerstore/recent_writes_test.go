@@ -43,3 +43,19 @@ func TestLastWriteCoversOnlyWhatTheNodeRemembers(t *testing.T) {
 		requireLastWrite("film", 0, time.Second)
 	})
 }
+
+func TestLastWriteHasTheAgeOfTheLastUndrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := New(Config{GetIncarnation: func() uint64 { return 3 }})
+		for index, step := range []struct {
+			isDrained, wasDrained bool
+			undrainAge            time.Duration
+		}{{}, {true, true, 0}, {false, true, time.Minute}, {false, true, 2 * time.Minute}, {true, true, 0}, {false, true, time.Minute}} {
+			store.SetDrained(step.isDrained)
+			time.Sleep(time.Minute)
+			write, err := store.GetLastWrite(t.Context(), &control.LastWriteRequest{VideoID: "film"})
+			require.NoError(t, err)
+			require.Equal(t, []any{step.wasDrained, step.undrainAge}, []any{write.WasDrained, write.UndrainAge}, "step %d", index)
+		}
+	})
+}

@@ -41,8 +41,6 @@ type Config struct {
 	GetDiskStates func() []api.DiskState
 	// GetIncarnation returns the catalog's incarnation, as far as the node knows it.
 	GetIncarnation func() uint64
-	// IsDrained, which may be nil, reports the node's mode when Run begins.
-	IsDrained func() bool
 	// ScheduleSync runs sync as an operation of the disk, or returns an error.
 	ScheduleSync func(ctx context.Context, diskIndex int, sync func()) error
 	Now          func() time.Time
@@ -159,9 +157,6 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 
 // Run compacts the logs until ctx ends. It does not wait for a hung disk.
 func (s *Store) Run(ctx context.Context) {
-	if s.config.IsDrained != nil && s.config.IsDrained() {
-		s.RecordDrain()
-	}
 	go s.loadRemovals(ctx)
 	for diskIndex, log := range s.logs {
 		go func() {
