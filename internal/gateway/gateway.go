@@ -191,6 +191,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.outage.fallback.RenewReads(ctx, g.catalog)
+		return nil
+	})
+	group.Go(func() error {
 		g.playback.Sender.MonitorProcessors(ctx, g.playback.Cache.ThrottleReads)
 		return nil
 	})

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,7 +26,7 @@ const (
 	// A member gets memberTimeout, or cachedMemberTimeout if the cache has the read too.
 	memberTimeout, cachedMemberTimeout = 700 * time.Millisecond, 200 * time.Millisecond
 	// readOverheadBytes approximates the memory of a cached read apart from its keys and values, and entryOverheadBytes that of an entry.
-	readOverheadBytes, entryOverheadBytes = 400, 160
+	readOverheadBytes, entryOverheadBytes = 450, 160
 )
 
 var errPendingWrite = errors.New("a write of the video is pending")
@@ -48,7 +50,7 @@ type Config struct {
 // Reader implements kv.Fallback for the reads that show a client one video. It is safe for concurrent use.
 type Reader struct {
 	config    Config
-	lastReads *otter.Cache[string, positionedRead]
+	lastReads *otter.Cache[string, *cachedRead]
 	counts    *prometheus.CounterVec
 }
 
@@ -57,18 +59,35 @@ type positionedRead struct {
 	position kv.Position
 }
 
+type cachedRead struct {
+	positionedRead
+	shard   *kv.Shard
+	videoID string
+	// confirmedBy is the last poll of the change log that has found the read current, or nil.
+	confirmedBy atomic.Pointer[logPoll]
+}
+
+// getRenewedRead keeps the revision, so a storage node's later marker still refutes the read.
+func (c *cachedRead) getRenewedRead() positionedRead {
+	read := c.positionedRead
+	if poll := c.confirmedBy.Load(); poll != nil && poll.startedAt.After(read.position.CurrentAt) {
+		read.position.CurrentAt = poll.startedAt
+	}
+	return read
+}
+
 // NewReader returns a Reader with an empty cache.
 func NewReader(config Config) *Reader {
 	return &Reader{
 		config:    config,
-		lastReads: otter.Must(&otter.Options[string, positionedRead]{MaximumWeight: uint64(max(1, config.CacheBytes)), Weigher: estimateBytes}),
+		lastReads: otter.Must(&otter.Options[string, *cachedRead]{MaximumWeight: uint64(max(1, config.CacheBytes)), Weigher: estimateBytes}),
 		counts: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "fallback_reads_total", Help: "Reads of a video while its shard did not answer, by result: member, cache or failed.",
 		}, []string{"result"}),
 	}
 }
 
-func estimateBytes(key string, read positionedRead) uint32 {
+func estimateBytes(key string, read *cachedRead) uint32 {
 	byteCount := readOverheadBytes + len(key)
 	for _, entries := range read.Entries {
 		for _, entry := range entries {
@@ -80,6 +99,13 @@ func estimateBytes(key string, read positionedRead) uint32 {
 
 // PrepareRead implements kv.Fallback. It recognizes a client's read of a video by the range of its pending writes.
 func (r *Reader) PrepareRead(shard *kv.Shard, operations []clientv3.Op) kv.FallbackRead {
+	if read := r.prepareVideoRead(shard, operations); read != nil {
+		return read
+	}
+	return nil
+}
+
+func (r *Reader) prepareVideoRead(shard *kv.Shard, operations []clientv3.Op) *videoRead {
 	read := &videoRead{reader: r, shard: shard, operations: operations}
 	for index, operation := range operations {
 		if rest, isPending := bytes.CutPrefix(operation.KeyBytes(), []byte(schema.PendingPrefix)); isPending {
@@ -106,18 +132,46 @@ type videoRead struct {
 	position     kv.Position // of an answer of the majority, without its revision
 }
 
+// keyRange is one operation in a cache key.
+type keyRange struct {
+	_          struct{} `cbor:",toarray"`
+	Start, End cbor.ByteString
+	IsKeysOnly bool
+}
+
 func (v *videoRead) formatCacheKey() string {
-	var key strings.Builder
-	for _, operation := range v.operations {
-		fmt.Fprintf(&key, "%s\x00%s\x00%t\x00", operation.KeyBytes(), operation.RangeBytes(), operation.IsKeysOnly())
+	ranges := make([]keyRange, len(v.operations))
+	for index, operation := range v.operations {
+		ranges[index] = keyRange{Start: cbor.ByteString(operation.KeyBytes()), End: cbor.ByteString(operation.RangeBytes()), IsKeysOnly: operation.IsKeysOnly()}
 	}
-	return key.String()
+	key, _ := cbor.Marshal(ranges) // Every keyRange can be encoded.
+	return string(key)
+}
+
+func parseCacheKey(key string) (operations []clientv3.Op) {
+	var ranges []keyRange
+	_ = cbor.Unmarshal([]byte(key), &ranges) // formatCacheKey has encoded it.
+	for _, keys := range ranges {
+		operation := clientv3.OpGet(string(keys.Start))
+		if keys.End != "" {
+			clientv3.WithRange(string(keys.End))(&operation)
+		}
+		if keys.IsKeysOnly {
+			clientv3.WithKeysOnly()(&operation)
+		}
+		operations = append(operations, operation)
+	}
+	return operations
+}
+
+func (v *videoRead) storeRead(read positionedRead) {
+	v.reader.lastReads.Set(v.formatCacheKey(), &cachedRead{positionedRead: read, shard: v.shard, videoID: v.videoID})
 }
 
 func (v *videoRead) RecordResult(result kv.ReadResult) {
 	position := v.position
 	position.Revision = result.Revision
-	v.reader.lastReads.Set(v.formatCacheKey(), positionedRead{result, position})
+	v.storeRead(positionedRead{result, position})
 }
 
 func (v *videoRead) Read(ctx context.Context) (kv.ReadResult, error) {
@@ -134,7 +188,7 @@ func (v *videoRead) Read(ctx context.Context) (kv.ReadResult, error) {
 		return kv.ReadResult{}, fmt.Errorf("video %q cannot be read without a majority: %w", v.videoID, err)
 	}
 	v.reader.counts.WithLabelValues(source).Inc()
-	v.reader.lastReads.Set(v.formatCacheKey(), read) // The last member may fail too.
+	v.storeRead(read) // The last member may fail too.
 	return read.ReadResult, nil
 }
 
@@ -152,7 +206,7 @@ func (v *videoRead) readAnySource(ctx context.Context) (read positionedRead, sou
 	read.position = view.GetPosition()
 	switch {
 	case isCached && (err != nil || read.position.Incarnation == cached.position.Incarnation && read.Revision < cached.Revision):
-		return cached, "cache", nil
+		return cached.getRenewedRead(), "cache", nil
 	case err != nil:
 		return read, "", errors.New("no member answers, and this gateway has not read the video recently")
 	}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/changelog"
 )
 
@@ -20,10 +21,7 @@ func (c *Catalog) ListChanges(ctx context.Context, cursor string, filter changel
 	}
 	var readers []changelog.ShardReader
 	for _, shard := range c.shards {
-		readers = append(readers, func(ctx context.Context, reads ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
-			results, _, err := shard.readCompleteWithRevision(ctx, reads...)
-			return results, err
-		})
+		readers = append(readers, shard.readLog)
 	}
 	clusterID := ""
 	if c.credentials != nil {
@@ -31,6 +29,20 @@ func (c *Catalog) ListChanges(ctx context.Context, cursor string, filter changel
 	}
 	return changelog.Read(ctx, clusterID, readers, cursor, filter, limit)
 }
+
+// readLog implements changelog.ShardReader. It publishes no pending write.
+func (s *shard) readLog(ctx context.Context, reads ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+	results, _, err := s.readCompleteWithRevision(ctx, reads...)
+	return results, err
+}
+
+// ListChangedIDs is changelog.ListChangedIDs. It covers only the IDs of HasLoggedWrites.
+func (c *Catalog) ListChangedIDs(ctx context.Context, shardIndex int, after changelog.Checkpoint) (map[string]bool, changelog.Checkpoint, error) {
+	return changelog.ListChangedIDs(ctx, c.shards[shardIndex].readLog, after)
+}
+
+// HasLoggedWrites reports whether the change log has every write that changes what a client may read of id.
+func HasLoggedWrites(id string) bool { return id != siteID && !video.IsStagingID(id) }
 
 // AppendNewChanges is changelog.AppendNewChanges. The controller calls it, so that a log without readers stays compact.
 func (c *Catalog) AppendNewChanges(ctx context.Context, shardIndex int) error {

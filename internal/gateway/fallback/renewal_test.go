@@ -1,0 +1,178 @@
+package fallback
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+type renewalFixture struct {
+	members *memoryetcd.Store
+	// store is the gateway's client, and writer that of another gateway.
+	store, writer *catalog.Catalog
+	reader        *Reader
+	markers       *recorder
+}
+
+func startRenewals(t *testing.T, shardCount int) *renewalFixture {
+	f := &renewalFixture{members: memoryetcd.Start(t, shardCount), markers: &recorder{}}
+	f.store, f.writer = f.members.Connect(), f.members.Connect()
+	f.writer.SetFormatLevel(cluster.FormatLevel)
+	f.writer.SetTrashRetention(time.Hour)
+	f.reader = NewReader(Config{Markers: f.markers, GetIncarnation: func() uint64 { return 0 }, CacheBytes: 1 << 24})
+	go f.reader.RenewReads(t.Context(), f.store)
+	return f
+}
+
+// lookUpWithoutMembers returns the result of a lookup, and the age of the read that it has proved.
+func (f *renewalFixture) lookUpWithoutMembers(t *testing.T, id string) (*video.Placement, time.Duration) {
+	resumedAt := time.Now().Add(time.Second)
+	f.members.BeforeCall.Store(new(func(int) { time.Sleep(time.Until(resumedAt)) }))
+	placement, err := f.store.GetVideo(kv.WithFallback(t.Context(), f.reader), id)
+	require.NoError(t, err)
+	require.Equal(t, id, f.markers.videoID)
+	time.Sleep(2 * time.Second)
+	return placement, resumedAt.Sub(f.markers.position.CurrentAt)
+}
+
+func TestProofCoversOnlyTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRenewals(t, 2)
+		for _, id := range []string{"kept", "replaced"} {
+			require.NoError(t, catalogtest.Commit(t.Context(), f.writer, catalogtest.NewRecord(id, 1)))
+			_, err := f.store.GetVideo(kv.WithFallback(t.Context(), f.reader), id)
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute)
+		successor := catalogtest.NewRecord("replaced", 1)
+		require.NoError(t, catalogtest.Commit(t.Context(), f.writer, successor))
+		time.Sleep(time.Minute)
+		for cached := range f.reader.lastReads.Values() {
+			require.Greater(t, time.Since(cached.position.CurrentAt), 30*time.Second, "an unchanged video is not read again")
+		}
+
+		_, age := f.lookUpWithoutMembers(t, "kept")
+		require.LessOrEqual(t, age, renewalInterval+time.Second)
+		placement, age := f.lookUpWithoutMembers(t, "replaced")
+		require.LessOrEqual(t, age, renewalInterval+time.Second)
+		require.Equal(t, successor.Version, placement.Version)
+	})
+}
+
+// delayedFallback records each result after delay, as a paused request does.
+type delayedFallback struct {
+	kv.Fallback
+	kv.FallbackRead
+	delay time.Duration
+}
+
+func (d delayedFallback) PrepareRead(shard *kv.Shard, operations []clientv3.Op) kv.FallbackRead {
+	if d.FallbackRead = d.Fallback.PrepareRead(shard, operations); d.FallbackRead == nil {
+		return nil
+	}
+	return d
+}
+
+func (d delayedFallback) RecordResult(result kv.ReadResult) {
+	time.AfterFunc(d.delay, func() { d.FallbackRead.RecordResult(result) })
+}
+
+// A proof relies on it that a read lacks no write with a marker from before its time.
+func TestRenewedReadLacksNoEarlierWrite(t *testing.T) {
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			f, random, ctx := startRenewals(t, 2), rand.New(rand.NewPCG(seed, 0)), t.Context()
+			type write struct {
+				id       string
+				revision int64
+			}
+			var commitTimes sync.Map
+			var lacksMarkers atomic.Bool
+			f.writer.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+				if commitTimes.LoadOrStore(write{batch.VideoID, batch.Revision}, time.Now()); lacksMarkers.Load() {
+					return catalog.ErrTooFewMarkers
+				}
+				return nil
+			})
+			// Refusals, and writes that stay pending, are part of the schedule.
+			steps := []func(id string){
+				func(id string) { _ = catalogtest.Commit(ctx, f.writer, catalogtest.NewRecord(id, 1)) },
+				func(id string) { _ = f.writer.DeleteVideo(ctx, id) },
+				func(id string) { _, _ = f.writer.UndeleteVideo(ctx, id, nil) },
+				func(id string) { _, _ = f.writer.PurgeRetainedVersions(ctx, id, nil, video.Precondition{}) },
+				func(id string) {
+					_ = f.writer.SetPublicPatterns(ctx, id, video.Precondition{}, []string{fmt.Sprint(random.Int())})
+				},
+				func(id string) {
+					_, _ = f.writer.EditAvailability(ctx, id, video.Precondition{}, func(availability *video.Availability) error {
+						availability.IsWithdrawn = !availability.IsWithdrawn
+						return nil
+					})
+				},
+				func(id string) { _, _ = f.store.GetVideo(kv.WithFallback(ctx, f.reader), id) },
+				func(id string) {
+					_, _ = f.store.GetVideo(kv.WithFallback(ctx, delayedFallback{Fallback: f.reader, delay: 3 * renewalInterval}), id)
+				},
+				func(id string) { require.NoError(t, f.writer.AppendNewChanges(ctx, f.writer.GetShardIndex(id))) },
+			}
+			renewedCount := 0
+			for index := range 300 {
+				lacksMarkers.Store(random.IntN(8) == 0)
+				steps[random.IntN(len(steps))](fmt.Sprint("film-", random.IntN(5)))
+				time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
+				synctest.Wait()
+				for cached := range f.reader.lastReads.Values() {
+					read := cached.getRenewedRead()
+					if read.position != cached.position {
+						renewedCount++
+					}
+					for key, committedAt := range commitTimes.Range {
+						if key.(write).id == cached.videoID && key.(write).revision > read.Revision {
+							require.False(t, committedAt.(time.Time).Before(read.position.CurrentAt), "seed=%d index=%d write=%v", seed, index, key)
+						}
+					}
+				}
+			}
+			require.Greater(t, renewedCount, 200)
+		})
+	}
+}
+
+// The members restart on disks that lack an entry of the log, and give its number to a later write.
+func TestReadIsNotRenewedAcrossReusedLogNumbers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRenewals(t, 1)
+		commitVersion := func(id string) video.Version {
+			record := catalogtest.NewRecord(id, 1)
+			require.NoError(t, catalogtest.Commit(t.Context(), f.writer, record))
+			require.NoError(t, f.writer.AppendNewChanges(t.Context(), 0))
+			return record.Version
+		}
+		commitVersion("film")
+		_, err := f.store.GetVideo(kv.WithFallback(t.Context(), f.reader), "film")
+		require.NoError(t, err)
+		oldDisks := f.members.GetHistory()
+		commitVersion("other")
+		time.Sleep(time.Minute + time.Second)
+		f.members.Reset(oldDisks)
+		expected := commitVersion("film")
+		time.Sleep(2 * renewalInterval)
+		placement, _ := f.lookUpWithoutMembers(t, "film")
+		require.Equal(t, expected, placement.Version)
+	})
+}
