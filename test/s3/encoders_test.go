@@ -158,15 +158,29 @@ func (h *harness) testWritesThatNeverArrive(t *testing.T) {
 	h.encodeObjects(t, map[string][]byte{"vod/ladder/master.m3u8": objects["vod/ladder/master.m3u8"]})
 	h.requireCommitResult(t, "vod/ladder/", http.StatusConflict, "vod/ladder/r/index.m3u8")
 
-	t.Run("OverAnUncommittedEncoding", func(t *testing.T) {
-		objects := buildPackage("vod/uncommitted/", 3)
-		h.encodeObjects(t, objects)
-		delete(objects, "vod/uncommitted/r/1.ts")
-		h.encodeObjects(t, objects)
-		if status, _ := sendRequest(t, http.MethodPut, h.S3Endpoints[1]+"/media/vod/uncommitted/_COMMIT", h.Token, nil); status == http.StatusOK {
-			t.Skip("known issue s3_commit_hides_lost_encoder_writes: an uncommitted encoding fills the gap of a write that has reached no gateway")
+	t.Run("OverAnUncommittedEncoding", h.testGapsInAnUncommittedEncoding)
+}
+
+func (h *harness) testGapsInAnUncommittedEncoding(t *testing.T) {
+	for index, test := range []struct{ firstGap, secondGap string }{
+		{"", "r/0.ts"}, {"", "r/1.ts"}, {"", "r/2.ts"}, {"", "r/index.m3u8"}, {"", ""}, {"r/0.ts", ""}, {"r/2.ts", ""},
+	} {
+		prefix := fmt.Sprintf("vod/uncommitted%d/", index)
+		objects := buildPackage(prefix, 3)
+		for _, gap := range []string{test.firstGap, test.secondGap} {
+			for _, name := range []string{"r/0.ts", "r/1.ts", "r/2.ts"} {
+				objects[prefix+name] = append(objects[prefix+name], "next"...)
+			}
+			arrived := maps.Clone(objects)
+			delete(arrived, prefix+gap)
+			h.encodeObjects(t, arrived)
 		}
-	})
+		if test.secondGap != "" {
+			h.requireCommitResult(t, prefix, http.StatusConflict, prefix+test.secondGap)
+			h.encodeObjects(t, objects)
+		}
+		h.requirePublished(t, prefix, objects)
+	}
 }
 
 // testReorderedPlaylists delivers ffmpeg's earlier playlist last, as a balancer can.
@@ -184,14 +198,21 @@ func (h *harness) testReorderedPlaylists(t *testing.T) {
 	h.requirePublished(t, prefix, objects)
 }
 
-// testLostSingleFile fails the write by its checksum, because an outage would take 50 s.
+// testLostSingleFile fails the write by its checksum. test/repro/s3_single_file_put_fails_in_outage.py has the outages.
 func (h *harness) testLostSingleFile(t *testing.T) {
 	const key = "files/lost-file.mp4"
-	require.Equal(t, http.StatusBadRequest, readStatus(t, h.sendPut(t, key, media.GenerateDemo(), ffmpegHeaders+wrongChecksum)))
-	staged, err := h.api.ListStaged(t.Context(), bucket)
-	require.NoError(t, err)
-	if !slices.ContainsFunc(staged, func(listed api.StagedPrefix) bool { return listed.Prefix == key }) {
-		t.Skip("known issue s3_single_file_put_fails_in_outage: no listing shows the loss of ffmpeg's single file")
+	isListed := func() bool {
+		staged, err := h.api.ListStaged(t.Context(), bucket)
+		return err == nil && slices.ContainsFunc(staged, func(listed api.StagedPrefix) bool { return listed.Prefix == key })
+	}
+	for _, resolve := range []func(){
+		func() { require.NoError(t, h.api.DiscardStaged(t.Context(), bucket, key)) },
+		func() { require.NoError(t, putObject(t, h.endpoints[1], key, media.GenerateDemo())) },
+	} {
+		require.Equal(t, http.StatusBadRequest, readStatus(t, h.sendPut(t, key, media.GenerateDemo(), ffmpegHeaders+wrongChecksum)))
+		require.Eventually(t, isListed, waitTimeout, pollInterval)
+		resolve()
+		require.False(t, isListed())
 	}
 }
 

@@ -56,6 +56,13 @@ func (a *arrivals) enqueueInOrder(own *arrival, enqueue func() <-chan error) err
 	return <-result
 }
 
+// hasLaterPut reports whether a PUT of the same key that followed own is in progress.
+func (a *arrivals) hasLaterPut(own *arrival) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.ContainsFunc(a.pending[slices.Index(a.pending, own)+1:], func(later *arrival) bool { return later.path == own.path })
+}
+
 // waitForPrefix returns once the PUTs under pathPrefix that are in progress now have ended.
 func (a *arrivals) waitForPrefix(ctx context.Context, pathPrefix string) error {
 	a.mutex.Lock()

@@ -3,6 +3,7 @@ package staging
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -27,9 +28,9 @@ type recentBucket struct {
 func (s *Store) refreshBucket(ctx context.Context, name string) (*storedBucket, error) {
 	readAt := time.Now()
 	bucket, err := s.readBucket(ctx, name)
-	if err != nil {
+	if errors.Is(err, ErrNoBucket) {
 		s.recentBuckets.Delete(name)
-	} else {
+	} else if err == nil {
 		s.recentBuckets.Store(bucket.Name, recentBucket{bucket.Bucket, readAt})
 	}
 	return bucket, err

@@ -160,11 +160,13 @@ func (s *Store) commitPrefix(ctx context.Context, d directory, plan *commitPlan)
 	return record, err
 }
 
-// commitFile makes source the current version of the video.
-func (s *Store) commitFile(ctx context.Context, d directory, object *Object, source io.ReaderAt) error {
-	plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planFileCommit(d, object) })
+// commitFile makes source the current version of the video. See commitLateFile for isLate.
+func (s *Store) commitFile(ctx context.Context, d directory, object *Object, source io.ReaderAt, isLate bool) error {
+	plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planFileCommit(d, object, isLate) })
 	if err != nil {
 		return err
+	} else if plan.refusal != nil {
+		return plan.refusal
 	} else if err := s.checkOwner(ctx, d, plan.foreignVideo); err != nil {
 		return err
 	}
@@ -207,7 +209,7 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 	prepared.Version, prepared.PreparedAt, prepared.Objects = version, s.getTime(), nil
 	for index, object := range plan.next.Objects {
 		moved := *object
-		moved.Position, moved.Extents = 0, []extent{{Version: version, IsOfVideo: true, Offset: offsets[index], Length: object.Size}}[:min(object.Size, 1)]
+		moved.Position, moved.OverwrittenAt, moved.Extents = 0, 0, []extent{{Version: version, IsOfVideo: true, Offset: offsets[index], Length: object.Size}}[:min(object.Size, 1)]
 		prepared.Objects = append(prepared.Objects, &moved)
 	}
 	if !d.isSingleFile() {
@@ -215,7 +217,7 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 			return nil, err
 		} else if err := plan.checkRepublication(d, stored, prepared.EntryKeys); err != nil {
 			return nil, err
-		} else if err := plan.checkRenditions(d, stored, prepared.EntryKeys); err != nil {
+		} else if err := cmp.Or(plan.checkRenditions(d, stored, prepared.EntryKeys), plan.checkStagedEncodings(d, stored, prepared.EntryKeys)); err != nil {
 			return nil, err
 		}
 	}

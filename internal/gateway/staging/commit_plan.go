@@ -37,8 +37,11 @@ func (v *view) newCommitPlan(d directory, next *snapshot) *commitPlan {
 	return plan
 }
 
-func (v *view) planFileCommit(d directory, object *Object) *commitPlan {
-	plan := v.newCommitPlan(d, &snapshot{Objects: []*Object{object}, EntryKeys: []string{object.Key}})
+func (v *view) planFileCommit(d directory, object *Object, isLate bool) *commitPlan {
+	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: []*Object{object}, EntryKeys: []string{object.Key}})
+	if isLate {
+		plan.refusal = v.checkLateFile(object)
+	}
 	plan.checkWithdrawal = func(v *view, _ *snapshot) error {
 		if object.UploadID != "" && v.findUpload(object.Key, object.UploadID) == nil {
 			return fmt.Errorf("%w: multipart upload %s has ended during its completion", video.ErrPreconditionFailed, object.UploadID)

@@ -182,11 +182,15 @@ func (s *Store) takeBatch(key queueKey, queue *writeQueue, expectedCount int, de
 	}
 }
 
-// retryWhileUnavailable repeats no upload that may have been committed: a second pack would undo the writes between the two.
+// isRepeatable is false for an upload that may have been committed: a second one would undo the writes between the two.
+func isRepeatable(err error) bool {
+	return err != nil && !errors.Is(err, ingest.ErrUnconfirmed) && !errors.Is(err, errRulesChanged) && service.ToProblem(err).Status == http.StatusServiceUnavailable
+}
+
 func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := attempt()
-		if errors.Is(err, ingest.ErrUnconfirmed) || errors.Is(err, errRulesChanged) || err != nil && service.ToProblem(err).Status != http.StatusServiceUnavailable {
+		if err != nil && !isRepeatable(err) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err

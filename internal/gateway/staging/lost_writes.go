@@ -89,3 +89,58 @@ func (p *commitPlan) checkRenditions(d directory, stored *manifest.Manifest, ent
 	}
 	return nil
 }
+
+// recordOverwrite takes the staged object that o replaces, or nil. Equal content may be a retry of ffmpeg.
+func (o *Object) recordOverwrite(previous *Object) {
+	if previous == nil || o.ArrivedAt == 0 {
+		return
+	} else if o.OverwrittenAt = previous.OverwrittenAt; o.ETag != previous.ETag {
+		o.OverwrittenAt = previous.ArrivedAt
+	}
+}
+
+// reencoding describes the uncommitted segments of one rendition that ffmpeg has overwritten.
+type reencoding struct {
+	// first is the earliest of their arrivals, and firstMillis their earliest playback position.
+	first             *Object
+	firstMillis       uint32
+	lastOverwrittenAt position
+}
+
+// checkStagedEncodings refuses a rendition with uncommitted files of two encodings. ffmpeg writes each segment once and in
+// order, and a playlist after its segments. So a file is of an earlier encoding if it has arrived before an overwritten
+// segment, or before all the replacements although it follows one.
+func (p *commitPlan) checkStagedEncodings(d directory, stored *manifest.Manifest, entryKeys []string) error {
+	if stored.Format != manifest.FormatPackage {
+		return nil
+	}
+	reencodings := map[int]reencoding{}
+	for file := range stored.Package.Files.All() {
+		object := p.next.findObject(d.root + file.Path)
+		if object == nil || object.OverwrittenAt == 0 || file.Kind != manifest.KindSegment || len(file.Parts) != 1 {
+			continue
+		}
+		known, found := reencodings[file.Rendition]
+		if !found || object.ArrivedAt < known.first.ArrivedAt {
+			known.first = object
+		}
+		if !found || file.Parts[0].StartMillis < known.firstMillis {
+			known.firstMillis = file.Parts[0].StartMillis
+		}
+		known.lastOverwrittenAt = max(known.lastOverwrittenAt, object.OverwrittenAt)
+		reencodings[file.Rendition] = known
+	}
+	hasMultivariant := len(stored.ListPackagedPlaylists()) > len(entryKeys)
+	for file := range stored.Package.Files.All() {
+		object, known := p.next.findObject(d.root+file.Path), reencodings[file.Rendition]
+		if known.first == nil || object == nil || object.ArrivedAt == 0 || file.Kind == manifest.KindOther || file.Path == stored.Package.MPDPath ||
+			hasMultivariant && slices.Contains(entryKeys, object.Key) {
+			continue
+		}
+		followsReplacement := file.Kind == manifest.KindPlaylist || len(file.Parts) > 0 && file.Parts[0].StartMillis > known.firstMillis
+		if object.ArrivedAt < known.lastOverwrittenAt || followsReplacement && object.ArrivedAt < known.first.ArrivedAt {
+			return api.NewProblem(http.StatusConflict, "ffmpeg has replaced %q, but %q, which belongs to it, is still that of an earlier encoding: encode again, write that key again, or discard the prefix", known.first.Key, object.Key)
+		}
+	}
+	return nil
+}

@@ -44,7 +44,11 @@ func (s *Store) checkUpload(ctx context.Context, d directory, key, uploadID stri
 
 // PutPart returns once the part is durable. It calls listHeaders after the end of content.
 func (s *Store) PutPart(ctx context.Context, bucket, key, uploadID string, number int, content io.Reader, listHeaders func() map[string]string) (*Object, error) {
-	d, received, err := s.receiveWrite(ctx, nil, bucket, key, content)
+	d, err := s.locateWrite(ctx, nil, bucket, key)
+	if err != nil {
+		return nil, err
+	}
+	received, err := s.receiveBody(ctx, content)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +148,7 @@ func (s *Store) CompleteUpload(ctx context.Context, bucket, key, uploadID string
 		if object.ModifiedAt = s.getTime(); d.isSingleFile() {
 			return s.spoolFile(object.Size, func(file io.WriterAt) error {
 				return s.gatherExtents(ctx, d, file, placeExtents(nil, object.Extents, 0))
-			}, func(source io.ReaderAt) error { return s.commitFile(ctx, d, object, source) })
+			}, func(source io.ReaderAt) error { return s.commitFile(ctx, d, object, source, false) })
 		}
 		object.Extents = nil
 		if err := s.appendToLog(ctx, d, nil, operation{Kind: completeUpload, Object: object, Parts: parts}); err != nil {

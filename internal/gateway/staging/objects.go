@@ -21,23 +21,27 @@ func (s *Store) PutObject(ctx context.Context, bucket, key string, headers map[s
 
 // finishPut removes own.
 func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, isFromFFmpeg bool, headers map[string]string, content io.Reader) (object *Object, err error) {
-	d, received, err := s.receiveWrite(ctx, s.assumeBucket(bucket, key), bucket, key, content)
-	if err != nil {
+	var received *body
+	d, err := s.locateWrite(ctx, s.assumeBucket(bucket, key), bucket, key)
+	if err == nil {
+		received, err = s.receiveBody(ctx, content)
+	} else if isFromFFmpeg {
+		object, err = s.commitLateFile(ctx, own, bucket, key, headers, content, nil, err)
+	}
+	if received == nil {
 		s.arrivals.remove(own, err)
-		return nil, err
+		return object, err
 	}
 	defer received.release()
-	object = &Object{Key: key, Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: headers}
-	if isFromFFmpeg {
-		object.ArrivedAt = s.convertToClusterTime(own.startedAt)
-	}
-	if d.isCommitKey(key) {
+	if object = s.newObject(own, key, isFromFFmpeg, headers, received); d.isCommitKey(key) {
 		s.arrivals.remove(own, nil)
 		_, _, err = s.commit(ctx, bucket, api.CommitRequest{Prefix: d.root}, true)
 		return object, err
 	}
 	defer func() { s.arrivals.remove(own, err) }()
-	if err = s.storeObject(ctx, own, d, object, received); !errors.Is(err, errRulesChanged) {
+	if err = s.storeObject(ctx, own, d, object, received); isFromFFmpeg && d.isSingleFile() && isRepeatable(err) {
+		return s.commitLateFile(ctx, own, bucket, key, headers, nil, received, err)
+	} else if !errors.Is(err, errRulesChanged) {
 		return object, err
 	}
 	current, err := s.GetBucket(ctx, bucket)
@@ -49,6 +53,14 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 		return nil, errRulesChanged
 	}
 	return object, s.storeObject(ctx, own, d, object, received)
+}
+
+func (s *Store) newObject(own *arrival, key string, isFromFFmpeg bool, headers map[string]string, received *body) *Object {
+	object := &Object{Key: key, Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: headers}
+	if isFromFFmpeg {
+		object.ArrivedAt = s.convertToClusterTime(own.startedAt)
+	}
+	return object
 }
 
 func (d directory) isCommitKey(key string) bool { return d.root != "" && key == d.root+commitName }
@@ -63,14 +75,14 @@ func newCommitKeyProblem(bucket *api.Bucket, key string) error {
 
 func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, object *Object, received *body) error {
 	if d.isSingleFile() {
-		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received) })
+		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, false) })
 	}
 	write := &queuedWrite{ctx: ctx, operations: []operation{{Kind: putObject, Object: object}}, body: received}
 	return s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) })
 }
 
-// receiveWrite checks the bucket's rules and quota before it reads content. It reads the bucket if that is nil.
-func (s *Store) receiveWrite(ctx context.Context, bucket *api.Bucket, bucketName, key string, content io.Reader) (d directory, _ *body, err error) {
+// locateWrite checks the bucket's rules and quota. It reads the bucket if that is nil.
+func (s *Store) locateWrite(ctx context.Context, bucket *api.Bucket, bucketName, key string) (d directory, err error) {
 	if bucket == nil {
 		err = retryWhileUnavailable(ctx, func() error {
 			stored, err := s.refreshBucket(ctx, bucketName)
@@ -81,19 +93,15 @@ func (s *Store) receiveWrite(ctx context.Context, bucket *api.Bucket, bucketName
 		})
 	}
 	if err != nil {
-		return d, nil, err
+		return d, err
 	} else if d, err = findWritableDirectory(bucket, key); err != nil {
-		return d, nil, err
+		return d, err
 	} else if IsCommitName(key) && !d.isCommitKey(key) {
-		return d, nil, newCommitKeyProblem(bucket, key)
+		return d, newCommitKeyProblem(bucket, key)
 	} else if stagedBytes := s.usage.Load().bytesByBucket[bucketName]; stagedBytes > bucket.MaxStagedBytes && key != d.root+commitName {
-		return d, nil, api.NewProblem(http.StatusInsufficientStorage, "bucket %q has %d uncommitted bytes, above its max_staged_bytes of %d: commit or discard the prefixes that vodstore bucket staged lists", bucketName, stagedBytes, bucket.MaxStagedBytes)
+		return d, api.NewProblem(http.StatusInsufficientStorage, "bucket %q has %d uncommitted bytes, above its max_staged_bytes of %d: commit or discard the prefixes that vodstore bucket staged lists", bucketName, stagedBytes, bucket.MaxStagedBytes)
 	}
-	if err := s.CheckWritable(ctx); err != nil {
-		return d, nil, err
-	}
-	received, err := s.receiveBody(ctx, content)
-	return d, received, err
+	return d, s.CheckWritable(ctx)
 }
 
 // StoredObject is an object that can be read.

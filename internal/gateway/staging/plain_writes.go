@@ -23,7 +23,11 @@ import (
 
 // An encoder reads no response, so the commit must report its failed writes (journal/s3-encoder-writes.md).
 
-const lossLoggingInterval = time.Second
+const (
+	lossLoggingInterval = time.Second
+	// intentSyncDelay spares most writes the fsync, because they are stored sooner.
+	intentSyncDelay = 500 * time.Millisecond
+)
 
 // PlainWrite is a PUT or DELETE with a token, whose client may not read the response.
 type PlainWrite struct {
@@ -34,6 +38,7 @@ type PlainWrite struct {
 	isFromFFmpeg        bool
 	// intentPath is set once the write is unattended.
 	intentPath string
+	syncTimer  *time.Timer
 }
 
 // writeIntent is the content of a file that lasts until its write, or the loss of it, is in the log.
@@ -76,6 +81,15 @@ func (w *PlainWrite) MarkUnattended() {
 	if err := cmp.Or(err, os.MkdirAll(w.store.IntentDirectory, 0o700), os.WriteFile(w.intentPath, content, 0o600)); err != nil {
 		w.store.Videos.Logger.Warn("the loss of an encoder's write would be forgotten at a restart", "key", w.intent.Key, "error", err)
 	}
+	w.syncTimer = time.AfterFunc(intentSyncDelay, w.syncIntent)
+}
+
+// syncIntent lets the intent outlast a power loss, unless it has been removed.
+func (w *PlainWrite) syncIntent() {
+	directory := w.store.IntentDirectory
+	if err := w.store.syncPaths(w.intentPath, directory, filepath.Dir(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		w.store.Videos.Logger.Warn("the loss of an encoder's write would be forgotten after a power loss", "key", w.intent.Key, "error", err)
+	}
 }
 
 // End takes the result of the write.
@@ -85,6 +99,7 @@ func (w *PlainWrite) End(err error) {
 		s.arrivals.remove(w.pendingPut, err)
 	}
 	if w.intentPath != "" && err == nil {
+		w.syncTimer.Stop()
 		s.removeIntent(w.intentPath)
 	} else if w.intentPath != "" {
 		s.mutex.Lock()
@@ -158,7 +173,7 @@ func (s *Store) logLostWrites(ctx context.Context, pathPrefix string) (err error
 	return err
 }
 
-// logBucketLosses drops those of intents that no commit can follow.
+// logBucketLosses drops those of intents that belong to no video.
 func (s *Store) logBucketLosses(ctx context.Context, name string, intents map[string]writeIntent) error {
 	bucket, err := s.GetBucket(ctx, name)
 	if err == nil {
@@ -174,7 +189,7 @@ func (s *Store) logBucketLosses(ctx context.Context, name string, intents map[st
 		if isWritable {
 			d = findDirectory(bucket, intents[intentPath].Key)
 		}
-		if d.root == "" || d.isSingleFile() {
+		if d.root == "" {
 			s.removeIntent(intentPath)
 		} else {
 			pathsByDirectory[d] = append(pathsByDirectory[d], intentPath)

@@ -32,6 +32,8 @@ type Object struct {
 	VideoVersion video.Version `cbor:"12,keyasint,omitzero"`
 	// ArrivedAt is the time of the request, for an object from ffmpeg and for a lost write.
 	ArrivedAt position `cbor:"13,keyasint,omitempty"`
+	// OverwrittenAt is the ArrivedAt of the last uncommitted object with other content that ffmpeg's writes of the key have replaced.
+	OverwrittenAt position `cbor:"14,keyasint,omitempty"`
 }
 
 // extent is a range of the source of a pack, or of the video.
@@ -203,6 +205,7 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 	switch operation.Kind {
 	case putObject, putObjectIfAbsent, stageDeletion:
 		if object.IsDeleted = operation.Kind == stageDeletion; operation.Kind != putObjectIfAbsent || s.Staged[object.Key] == nil {
+			object.recordOverwrite(s.Staged[object.Key])
 			s.Staged[object.Key] = object
 		}
 	case forgetObject:

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/service"
+	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/platform/pause"
 )
 
@@ -63,16 +64,17 @@ type Config struct {
 // Store is safe for concurrent use.
 type Store struct {
 	Config
-	ctx       context.Context
-	uploader  *ingest.Uploader
-	logs      *otter.Cache[logKey, *cachedLog]
-	bodySlots *semaphore.Weighted
+	ctx                      context.Context
+	uploader                 *ingest.Uploader
+	logs                     *otter.Cache[logKey, *cachedLog]
+	bodySlots, lateFileSlots *semaphore.Weighted
 	// bucketWriteSlot keeps this gateway's conditional writes of buckets from conflicting.
 	bucketWriteSlot *semaphore.Weighted
 	arrivals        arrivals
 	plainWrites     arrivals
 	usage           atomic.Pointer[usage]
 	packCount       prometheus.Counter
+	syncPaths       func(...string) error
 	// recentBuckets has a recentBucket for each name.
 	recentBuckets sync.Map
 	// historyIDs has the last logKey.historyID that was read from each shard, by its index.
@@ -91,7 +93,7 @@ type Store struct {
 func New(ctx context.Context, config Config) *Store {
 	shared, factory := config.Videos.Uploader, promauto.With(config.Videos.Metrics)
 	s := &Store{
-		Config: config, ctx: ctx, bodySlots: semaphore.NewWeighted(maxBodyCount), bucketWriteSlot: semaphore.NewWeighted(1),
+		Config: config, ctx: ctx, bodySlots: semaphore.NewWeighted(maxBodyCount), lateFileSlots: semaphore.NewWeighted(maxLateFileCount), bucketWriteSlot: semaphore.NewWeighted(1),
 		uploader: &ingest.Uploader{
 			Catalog: shared.Catalog, Client: shared.Client, Logger: shared.Logger, ListServers: shared.ListServers,
 			Memory: ingest.NewMemory(config.MemoryBytes), RetainReplacedFor: packRetention,
@@ -102,7 +104,7 @@ func New(ctx context.Context, config Config) *Store {
 		}),
 		packCount: factory.NewCounter(prometheus.CounterOpts{Name: "staged_packs_total", Help: "Batches of S3 writes that this gateway has stored."}),
 		queues:    map[queueKey]*writeQueue{}, commits: map[string]chan struct{}{}, compactions: map[string]*time.Timer{},
-		unloggedLosses: map[string]writeIntent{},
+		unloggedLosses: map[string]writeIntent{}, syncPaths: fsync.SyncPaths,
 	}
 	if err := s.loadIntents(); err != nil {
 		config.Videos.Logger.Warn("the writes of encoders that the last process has lost are unknown", "error", err)

@@ -1,0 +1,67 @@
+package staging
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+// No commit follows a single file, and ffmpeg neither sees nor repeats a failed write. So its file waits in the spool beyond retryTimeout.
+
+const (
+	lateFileTimeout = 6 * time.Hour
+	// maxLateFileCount leaves most of maxBodyCount to other writes.
+	maxLateFileCount = 128
+)
+
+// mayBeSingleFile goes by the last rules that the gateway has read, if there are any.
+func (s *Store) mayBeSingleFile(bucket, key string) bool {
+	value, found := s.recentBuckets.Load(bucket)
+	return !found || findDirectory(value.(recentBucket).Bucket, key).isSingleFile()
+}
+
+// repeatLateWrite calls attempt until outage, the result of the first one, has ended or isSuperseded.
+func repeatLateWrite(ctx context.Context, outage error, isSuperseded func() bool, attempt func() error) error {
+	err, deadline := outage, time.Now().Add(lateFileTimeout)
+	for isRepeatable(err) && !isSuperseded() && time.Now().Before(deadline) && wait.Sleep(ctx, time.Second) {
+		err = attempt()
+	}
+	return err
+}
+
+// commitLateFile continues the write of ffmpeg that has failed with outage. It reads content if received is nil.
+func (s *Store) commitLateFile(ctx context.Context, own *arrival, bucket, key string, headers map[string]string, content io.Reader, received *body, outage error) (object *Object, err error) {
+	if !isRepeatable(outage) || IsCommitName(key) || !s.mayBeSingleFile(bucket, key) || !s.lateFileSlots.TryAcquire(1) {
+		return nil, outage
+	}
+	defer s.lateFileSlots.Release(1)
+	if received == nil {
+		if received, err = s.receiveBody(ctx, content); err != nil {
+			return nil, err
+		}
+		defer received.release()
+	}
+	err = repeatLateWrite(ctx, outage, func() bool { return s.arrivals.hasLaterPut(own) }, func() error {
+		d, err := s.locateWrite(ctx, nil, bucket, key)
+		if err != nil {
+			return err
+		} else if !d.isSingleFile() {
+			return api.NewProblem(http.StatusConflict, "the write of %q has waited too long for the end of an outage: repeat it", key)
+		}
+		object = s.newObject(own, key, true, headers, received)
+		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, true) })
+	})
+	return object, err
+}
+
+// checkLateFile refuses an object that would undo a write of its video since its arrival.
+func (v *view) checkLateFile(object *Object) error {
+	if v.GetLastOrder() < uint64(object.ArrivedAt) {
+		return nil
+	}
+	return api.NewProblem(http.StatusConflict, "the video of %q was written while this write waited for the end of an outage", object.Key)
+}
