@@ -21,7 +21,7 @@ func TestImportKeepsTakedownsAndWholeVideos(t *testing.T) {
 		"sharded": testShardsKeepDeletesOfEditedIDs, "transfer": testWithdrawalDuringTransfer, "undeleted": testImportSkipsUndeletedVideo,
 		"mixed": testImportKeepsVideoDuringOverwrite, "grown": testPackageReplacesItsRendition, "copied": testImportWithOtherPrefixCopiesAvailableVideo,
 		"entry": testImportCorrectsEntry, "interpreted": testUploadCorrectsInterpretation,
-		"playlist": testImportKeepsVideoAfterPlaylistOverwrite, "licensed": testImportBesideVideosWithPeriod,
+		"playlist": testImportKeepsVideoAfterPlaylistOverwrite, "licensed": testImportBesideVideosWithPeriod, "exchanged": testImportKeepsVideoAfterExchangeOfRendition,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(f.startBucket(t, name+"-", nil)) })
 	}
@@ -219,6 +219,23 @@ func testImportKeepsVideoAfterPlaylistOverwrite(bucket *importFixture) {
 	bucket.clock.Advance(time.Minute)
 	bucket.putObject("library/film/a/index.m3u8", []byte(formatMediaPlaylist("", "second.ts")+"# third\n"))
 	bucket.runImport(1, `"film/a/index.m3u8" was overwritten after its import`, "--replace")
+}
+
+func testImportKeepsVideoAfterExchangeOfRendition(bucket *importFixture) {
+	putLadder := func(added string, renditions ...string) {
+		bucket.clock.Advance(time.Minute)
+		bucket.putEpisode("film", added)
+		bucket.putObject("library/film/master.m3u8", []byte(formatMultivariantOf(append(renditions, added)...)))
+	}
+	bucket.putEpisode("film", "a")
+	putLadder("b", "a")
+	bucket.runImport(0, "1 uploaded")
+	putLadder("c", "a", "b")
+	bucket.runImport(0, "1 replaced", "--replace")
+	bucket.removeEpisode("film", "a")
+	putLadder("d", "b", "c")
+	bucket.runImport(1, `"film/d.ts" has replaced other files after its import, but "film/b.ts" has remained`, "--replace")
+	bucket.runImport(0, "1 replaced", "--replace", "--complete=film")
 }
 
 func testImportBesideVideosWithPeriod(bucket *importFixture) {

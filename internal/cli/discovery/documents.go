@@ -37,7 +37,9 @@ type document struct {
 	isEncrypted     bool
 	// headerPath is the file of a media playlist that declares its tracks: the first init segment or segment.
 	headerPath string
-	err        error
+	// seconds is the duration of a media playlist.
+	seconds float64
+	err     error
 }
 
 // documentSet has the documents of a tree by path.
@@ -117,7 +119,7 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 	d.isMediaPlaylist, d.isEncrypted = !playlist.IsMultivariant, playlist.IsEncrypted
 	playlist.References = slices.DeleteFunc(playlist.References, func(reference hls.Reference) bool { return reference.IsOptional && !t.hasFile(reference.Path) })
 	for _, reference := range playlist.References {
-		if !t.hasFile(reference.Path) {
+		if d.seconds += reference.Seconds; !t.hasFile(reference.Path) {
 			return fmt.Errorf("it lists %.200q, which is missing", reference.Path)
 		} else if reference.Kind == hls.KindPlaylist {
 			d.mediaPlaylists, d.links[reference.Path] = append(d.mediaPlaylists, reference.Path), hls.VisitLinks

@@ -19,7 +19,7 @@ func (w *walker) setOverwriteCheck(title *Title) {
 	if len(title.Members) < 2 || w.isMarkedComplete(title) {
 		return
 	}
-	title.CheckOverwrite = func(ctx context.Context, importedAt time.Time, wasImported func(string) bool) error {
+	title.CheckOverwrite = func(ctx context.Context, importedAt time.Time, importedKeyCount int, wasImported func(string) bool) error {
 		listsSegments := func(member Member) (bool, error) {
 			if hasExtension(member.Name, ".mpd") {
 				return true, nil
@@ -27,7 +27,7 @@ func (w *walker) setOverwriteCheck(title *Title) {
 			data, err := w.source.ReadStart(ctx, member.File, hlspackage.MaxPlaylistBytes)
 			return err == nil && listsMediaSegments(member.Path, string(data)), err
 		}
-		if err := checkOneEncoding(title.Members, importedAt, wasImported, listsSegments); err != nil || !slices.ContainsFunc(title.Members, func(member Member) bool { return isRecent(member.File) }) {
+		if err := checkOneEncoding(title.Members, importedAt, importedKeyCount, wasImported, listsSegments); err != nil || !slices.ContainsFunc(title.Members, func(member Member) bool { return isRecent(member.File) }) {
 			return err
 		}
 		directory := getDirectory(title.Name)
@@ -57,12 +57,16 @@ func listsMediaSegments(filePath, text string) bool {
 	return err != nil || !playlist.IsIFramesOnly && slices.ContainsFunc(playlist.References, isMediaSegment)
 }
 
-// checkOneEncoding fails if a served media file or a list of segments was overwritten after importedAt, and another media file was not.
-// An added rendition overwrites none, apart from an MPD. No age tells a correction from a writer that has stopped.
-func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(key string) bool, listsSegments func(Member) (bool, error)) error {
+// checkOneEncoding fails if a served media file or a list of segments was overwritten or exchanged after importedAt, and another media file was not.
+// An added rendition removes and overwrites none, apart from an MPD. No age tells a correction from a writer that has stopped.
+func checkOneEncoding(members []Member, importedAt time.Time, importedKeyCount int, wasImported func(key string) bool, listsSegments func(Member) (bool, error)) error {
 	hasReferences := slices.ContainsFunc(members, func(member Member) bool { return member.IsReferenced })
 	var earlier, later, laterPlaylists []Member
+	isKeyKept := map[string]bool{}
 	for _, member := range members {
+		if key := FormatImportKey(member.Name); key != "" && wasImported(key) {
+			isKeyKept[key] = true
+		}
 		switch isLater := member.IsLaterThan(importedAt); {
 		case hasReferences && !member.IsReferenced:
 		case isLater && IsPlaylist(member.Name):
@@ -95,6 +99,9 @@ func checkOneEncoding(members []Member, importedAt time.Time, wasImported func(k
 		} else if isMixed {
 			return newMixtureError(playlist)
 		}
+	}
+	if index := slices.IndexFunc(later, func(member Member) bool { return FormatImportKey(member.Name) != "" }); index >= 0 && len(isKeyKept) < importedKeyCount {
+		return fmt.Errorf("%w: %q has replaced other files after its import, but %q has remained", ErrMayBeMixed, later[index].Name, earlier[0].Name)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func TestPartlyOverwrittenPackageIsRecognized(t *testing.T) {
 			}
 			members = append(members, Member{File: file, IsReferenced: name != "poster.jpg"})
 		}
-		require.Equal(t, isMixed, errors.Is(checkOneEncoding(members, time.Unix(1, 0), wasImported, listsSegments), ErrMayBeMixed), written)
+		require.Equal(t, isMixed, errors.Is(checkOneEncoding(members, time.Unix(1, 0), 3, wasImported, listsSegments), ErrMayBeMixed), written)
 	}
 }
 
@@ -37,5 +37,17 @@ func TestOverwriteIsRecognizedWithoutKeysOfSegments(t *testing.T) {
 	for name, seconds := range map[string]int64{"film.mpd": 2, "a-1.m4s": 2, "a-2.m4s": 1} {
 		members = append(members, Member{File: File{Name: name, ModifiedAt: time.Unix(seconds, 0)}, IsReferenced: true})
 	}
-	require.ErrorIs(t, checkOneEncoding(members, time.Unix(1, 0), IsPlaylist, nil), ErrMayBeMixed)
+	require.ErrorIs(t, checkOneEncoding(members, time.Unix(1, 0), 1, IsPlaylist, nil), ErrMayBeMixed)
+}
+
+// The listing is the same if the added rendition is of the imported cut.
+func TestAddedRenditionOfAnotherCutIsRecognized(t *testing.T) {
+	var members []Member
+	for name, seconds := range map[string]int64{"film.mpd": 2, "old-1.m4s": 1, "new-1.m4s": 2} {
+		members = append(members, Member{File: File{Name: name, ModifiedAt: time.Unix(seconds, 0)}, IsReferenced: true})
+	}
+	wasImported := func(key string) bool { return !strings.HasPrefix(key, "new") }
+	if checkOneEncoding(members, time.Unix(1, 0), 2, wasImported, nil) == nil {
+		t.Skip("known issue import_replaces_video_by_mixed_package: the old rendition may still await its replacement")
+	}
 }

@@ -54,7 +54,8 @@ type Title struct {
 	// CheckComplete, unless nil, fails with ErrMayBeIncomplete if the title looks like a part of a package. It may read from the source.
 	CheckComplete func(context.Context) error
 	// CheckOverwrite, unless nil, fails with ErrMayBeMixed if a writer may be replacing the files that were imported at importedAt.
-	CheckOverwrite func(ctx context.Context, importedAt time.Time, wasImported func(key string) bool) error
+	// importedKeyCount is the number of the keys that wasImported accepts, or 0 if that is unknown.
+	CheckOverwrite func(ctx context.Context, importedAt time.Time, importedKeyCount int, wasImported func(key string) bool) error
 	// Err is the reason why the title cannot be uploaded. ID is empty if a directory could not be listed.
 	Err error
 }

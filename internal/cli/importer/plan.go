@@ -226,8 +226,9 @@ func (p *planner) planReplacement(ctx context.Context, entry *importplan.Entry, 
 		return err
 	}
 	var earlier discovery.Fingerprint
+	var importedKeyCount int
 	if previous != nil {
-		earlier = discovery.ParseFingerprint(previous.Fingerprint)
+		earlier, importedKeyCount = discovery.ParseFingerprint(previous.Fingerprint), len(previous.MemberHashes)
 	}
 	if earlier.Digest == discovery.ParseFingerprint(title.ComputeFingerprint()).Digest {
 		return nil
@@ -238,7 +239,7 @@ func (p *planner) planReplacement(ctx context.Context, entry *importplan.Entry, 
 	} else if previous == nil {
 		earlier.ModifiedAt = state.video.CreatedAt
 	}
-	err = title.CheckOverwrite(ctx, earlier.ModifiedAt, func(key string) bool { return previous == nil || previous.Contains(entry.Source+key) })
+	err = title.CheckOverwrite(ctx, earlier.ModifiedAt, importedKeyCount, func(key string) bool { return previous == nil || previous.Contains(entry.Source+key) })
 	if errors.Is(err, discovery.ErrMayBeMixed) {
 		entry.Action, entry.Reason = importplan.Review, fmt.Sprintf("%s: %s", err, completionAdvice)
 		return nil
