@@ -107,6 +107,9 @@ func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) e
 		return err
 	}
 	defer file.Close() //nolint:errcheck // The file is only read.
+	if err := file.WaitForWriter(ctx); err != nil {
+		return err
+	}
 	name := cmp.Or(c.Name, filepath.Base(c.Path))
 	options := client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace, OnProgress: file.RecordProgress}
 	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.Size, options)

@@ -109,6 +109,8 @@ type Source struct {
 	Size                  int64
 	modifiedAt            time.Time
 	Close, checkUnchanged func() error
+	// waitUntilIdle is set only for a single file.
+	waitUntilIdle func(context.Context) error
 	// stream is set only for standard input, which has content only if it was spooled.
 	stream io.Reader
 	// isSent means that a gateway may have all bytes, and may commit them whatever the client does.
@@ -125,6 +127,14 @@ func (s *Source) ReadAt(buffer []byte, offset int64) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// WaitForWriter fails if a process is still writing s. An upload may be shorter than the pause between two of its writes.
+func (s *Source) WaitForWriter(ctx context.Context) error {
+	if s.waitUntilIdle == nil {
+		return nil
+	}
+	return s.waitUntilIdle(ctx)
 }
 
 // RecordProgress takes the number of bytes that the current attempt has sent.
@@ -176,7 +186,8 @@ func OpenSource(path string) (*Source, error) {
 		return nil, fmt.Errorf("%s is not a regular file; to upload a pipe, pass - and redirect standard input", path)
 	}
 	file, err := os.Open(path)
-	return &Source{content: file, Size: info.Size(), modifiedAt: info.ModTime(), Close: file.Close, checkUnchanged: func() error {
+	waitUntilIdle := func(ctx context.Context) error { return filestate.WaitUntilIdle(ctx, file, info) }
+	return &Source{content: file, Size: info.Size(), modifiedAt: info.ModTime(), Close: file.Close, waitUntilIdle: waitUntilIdle, checkUnchanged: func() error {
 		current, err := file.Stat()
 		if err != nil {
 			return err

@@ -180,6 +180,9 @@ func (c *Command) storeVideo(ctx context.Context, connection *client.Client, dis
 		return result, err
 	}
 	defer input.Close() //nolint:errcheck // The file is only read.
+	if err := input.WaitForWriter(ctx); err != nil {
+		return result, err
+	}
 	var identical *api.Video
 	if job.path != "-" {
 		if identical, result.Skipped, err = c.findIdentical(ctx, connection, job.ID, input); result.Skipped || err != nil {
