@@ -137,7 +137,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 		}
 		startComponents()
 	})
-	l.fleet.GetRegistryRevision = watcher.GetRevision
+	l.fleet.GetRegistryRevision = func() int64 { return max(watcher.GetRevision(), l.planning.premieres.lastRevision.Load()) }
 	watcher.Run(ctx)
 	group.Wait()
 	return context.Cause(ctx)
@@ -170,8 +170,8 @@ func (l *leader) serveAuditRequest(context.Context, *control.Empty) (*control.Em
 	return &control.Empty{}, nil
 }
 
-func (l *leader) serveViewCounts(ctx context.Context, counts *api.ViewCounts) (*control.Empty, error) {
-	return &control.Empty{}, l.replicas.LoadViewCounts(ctx, counts)
+func (l *leader) serveViewCounts(ctx context.Context, request *control.ViewCountsRequest) (*control.Empty, error) {
+	return &control.Empty{}, l.replicas.LoadViewCounts(ctx, request)
 }
 
 // placementObserver implements mover.Observer.

@@ -41,6 +41,8 @@ type premiereLoader struct {
 	logger  *slog.Logger
 	// resolved holds the near premieres whose video exists.
 	resolved atomic.Pointer[[]planner.Premiere]
+	// lastRevision is that of the last change that was read. No marker tells the storage nodes of it.
+	lastRevision atomic.Int64
 
 	near       map[string]*trackedPremiere
 	nextScanAt time.Time
@@ -64,7 +66,8 @@ func (p *premiereLoader) run(ctx context.Context) {
 }
 
 func (p *premiereLoader) refresh(ctx context.Context, now time.Time) error {
-	err := p.catalog.TakePremiereChanges(ctx, func(premiere video.Premiere) {
+	err := p.catalog.TakePremiereChanges(ctx, func(premiere video.Premiere, revision int64) {
+		p.lastRevision.Store(max(p.lastRevision.Load(), revision))
 		if p.track(premiere, now); !premiere.VideoCreatedAt.IsZero() {
 			p.announcedIDs[premiere.VideoID] = true
 		}

@@ -21,7 +21,7 @@ func TestAbandonedAnnouncementIsRemovedAfterFailover(t *testing.T) {
 	catalogtest.PutRawValue(t, c.credentials, "\x02"+string(delayed), "p/deleted", "premiere-change/deleted")
 	loader := c.electLeader().planning.premieres
 	// This is the last step of the previous leader.
-	require.NoError(t, loader.catalog.TakePremiereChanges(t.Context(), func(video.Premiere) {}))
+	require.NoError(t, loader.catalog.TakePremiereChanges(t.Context(), func(video.Premiere, int64) {}))
 
 	require.NoError(t, loader.refresh(t.Context(), time.Now()))
 	_, err = c.catalog.GetPremiere(t.Context(), "deleted")

@@ -31,7 +31,7 @@ func TestPremiereLoaderFollowsChangesAndTracksOnlyNearPremieres(t *testing.T) {
 	require.Equal(t, []video.Version{c.upload("near", 1).Version}, listVersions(now))
 	require.NoError(t, c.catalog.DeletePremiere(t.Context(), "near"))
 	require.Empty(t, listVersions(now))
-	require.NoError(t, loader.catalog.TakePremiereChanges(t.Context(), func(repeated video.Premiere) { t.Errorf("change %+v is read again", repeated) }))
+	require.NoError(t, loader.catalog.TakePremiereChanges(t.Context(), func(repeated video.Premiere, _ int64) { t.Errorf("change %+v is read again", repeated) }))
 	require.Equal(t, []video.Version{far.Version}, listVersions(now.Add(24*time.Hour-premiereHorizon)))
 }
 

@@ -339,7 +339,7 @@ func TestOrdinaryRestartOpensWithoutFourNodesAndNeedsNoRebuild(t *testing.T) {
 	f.waitUntilRecovered(0)
 	require.Empty(t, f.listFiles("metadata-*", "*.incarnation"))
 
-	t.Run("DisksThatLackOnlyAPremiere", func(t *testing.T) {
+	t.Run("DisksThatLackOnlyAPremiereOfTheLastSecond", func(t *testing.T) {
 		paths := map[string]string{}
 		for _, name := range members {
 			paths[name] = f.copyDisk(name)
@@ -364,6 +364,10 @@ func TestDisksThatLackOnlyAnElectionOrANodeAreRefused(t *testing.T) {
 				f.Terminate(name)
 			}
 			f.RestartAndWait(f.t, f.ListNames(cluster.RoleController)...)
+		},
+		"premiere": func(f *fixture) {
+			require.NoError(f.t, f.client.AnnouncePremiere(f.t.Context(), "earlier", api.Premiere{StartsAt: time.Now().Add(time.Hour), RampSeconds: 600, ExpectedViewers: 1}))
+			time.Sleep(4 * time.Second) // The controller reads the premieres and polls each node once a second.
 		},
 		"node": func(f *fixture) {
 			name, err := f.PlanStorageNode()

@@ -80,6 +80,7 @@ type Optimizer struct {
 	fleet      atomic.Pointer[fleetState]
 	lastPass   atomic.Pointer[passResult]
 	isRestored atomic.Bool
+	loadMutex  sync.Mutex
 	// loadCount counts the calls of LoadViewCounts, of which savedLoadCount are saved.
 	loadCount, savedLoadCount atomic.Int64
 	saveFailureCount          atomic.Int64

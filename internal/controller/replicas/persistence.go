@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/replica"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -38,11 +38,12 @@ func (o *Optimizer) AddViewing(viewing *model.Viewing) {
 }
 
 // LoadViewCounts applies valid counts, and returns nil once they are saved.
-func (o *Optimizer) LoadViewCounts(ctx context.Context, counts *api.ViewCounts) error {
+func (o *Optimizer) LoadViewCounts(ctx context.Context, request *control.ViewCountsRequest) error {
 	if !o.isRestored.Load() {
 		return fmt.Errorf("%w: the controller is still reading the saved view counts", kv.ErrUnavailable)
+	} else if isApplied, err := o.applyViewCounts(ctx, request); !isApplied {
+		return err
 	}
-	o.popularity.loadViewCounts(time.Now(), counts)
 	failureCount := o.saveFailureCount.Load()
 	for loadCount := o.loadCount.Add(1); o.savedLoadCount.Load() < loadCount; {
 		if !o.isRestored.Load() || o.saveFailureCount.Load() > failureCount || !wait.Sleep(ctx, savePollInterval) {
@@ -50,6 +51,18 @@ func (o *Optimizer) LoadViewCounts(ctx context.Context, counts *api.ViewCounts) 
 		}
 	}
 	return nil
+}
+
+// applyViewCounts skips an attempt that another has completed. The client's next request follows that completion, so
+// the mutex keeps a delayed attempt from overwriting it.
+func (o *Optimizer) applyViewCounts(ctx context.Context, request *control.ViewCountsRequest) (isApplied bool, _ error) {
+	o.loadMutex.Lock()
+	defer o.loadMutex.Unlock()
+	if isComplete, err := o.config.Catalog.IsSettingComplete(ctx, request.RequestID); isComplete || err != nil {
+		return false, err
+	}
+	o.popularity.loadViewCounts(time.Now(), &request.ViewCounts)
+	return true, nil
 }
 
 // restorePopularity retries until it has succeeded or ctx has ended.

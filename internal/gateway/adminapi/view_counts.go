@@ -29,9 +29,11 @@ func (s *Server) PutViewCounts(writer http.ResponseWriter, request *http.Request
 	if err := validateViewCounts(&counts); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	if _, err := callLeader(request.Context(), s, control.LoadViewCounts, &counts, viewCountsTimeout); err != nil {
+	attempt := catalog.GetAttempt(request.Context())
+	load := &control.ViewCountsRequest{ViewCounts: counts, RequestID: attempt.GetRequestID()}
+	if _, err := callLeader(request.Context(), s, control.LoadViewCounts, load, viewCountsTimeout); err != nil {
 		return err
-	} else if catalog.GetAttempt(request.Context()) != nil {
+	} else if attempt != nil {
 		if err := s.Catalog.RecordResponse(request.Context(), catalog.SettingsID); err != nil {
 			return err
 		}

@@ -184,11 +184,11 @@ func (c *Catalog) ScanPremieres(ctx context.Context, visit func(video.Premiere) 
 }
 
 // TakePremiereChanges visits each premiere that changed since the previous call, at least once. A
-// deleted one has no ExpectedViewers.
-func (l *Leadership) TakePremiereChanges(ctx context.Context, visit func(video.Premiere)) error {
+// deleted one has no ExpectedViewers. revision is that of the change in shard 0.
+func (l *Leadership) TakePremiereChanges(ctx context.Context, visit func(premiere video.Premiere, revision int64)) error {
 	var visited []*mvccpb.KeyValue
 	err := kv.ScanValues(ctx, l.Shards[0], schema.PremiereChangePrefix, func(entry *mvccpb.KeyValue, premiere video.Premiere) error {
-		visit(premiere)
+		visit(premiere, entry.ModRevision)
 		visited = append(visited, entry)
 		return nil
 	})

@@ -108,6 +108,26 @@ func (c *Catalog) checkUnusedRequest(ctx context.Context, id string, attempt *At
 	return err
 }
 
+// GetRequestID returns the argument of IsSettingComplete, which is zero for a nil attempt.
+func (a *Attempt) GetRequestID() video.Version {
+	if a == nil {
+		return video.Version{}
+	}
+	return a.requestID
+}
+
+// IsSettingComplete reports whether an attempt of a request for SettingsID has stored its result.
+func (c *Catalog) IsSettingComplete(ctx context.Context, requestID video.Version) (bool, error) {
+	if requestID == (video.Version{}) {
+		return false, nil
+	}
+	attempt := &Attempt{requestID: requestID}
+	shard, receiptKey := c.locateReceipt(SettingsID, attempt)
+	key := c.formatUsedRequestKey(SettingsID, attempt)
+	stored, err := shard.ReadKeys(ctx, receiptKey, key)
+	return stored[receiptKey] != nil || stored[key] != nil, err
+}
+
 // recordRetry is addUsedRequest for an attempt that has found the receipt of another.
 func (c *Catalog) recordRetry(ctx context.Context, id string, attempt *Attempt) error {
 	shard, _ := c.locateReceipt(id, attempt)

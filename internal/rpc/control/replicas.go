@@ -10,7 +10,14 @@ import (
 const ListRuns Procedure[RunRequest, RunList] = "/vodstore.v1.Storage/ListRuns"
 
 // LoadViewCounts is called by a gateway on the leading controller.
-const LoadViewCounts Procedure[api.ViewCounts, Empty] = "/vodstore.v1.Controller/LoadViewCounts"
+const LoadViewCounts Procedure[ViewCountsRequest, Empty] = "/vodstore.v1.Controller/LoadViewCounts"
+
+// ViewCountsRequest has the encoding of its ViewCounts, with one more field.
+type ViewCountsRequest struct {
+	api.ViewCounts
+	// RequestID is that of the request's attempts, or zero without an idempotency key.
+	RequestID video.Version `cbor:",omitzero"`
+}
 
 // RunRequest names a version and the nodes that hold its manifest.
 type RunRequest struct {

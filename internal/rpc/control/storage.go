@@ -25,7 +25,7 @@ type StoragePoll struct {
 	Node  cluster.Node // applied if its Revision is newer than the node's own
 	// ClusterTime is in Unix seconds, or 0 if it is unknown.
 	ClusterTime int64
-	// RegistryRevision is that of the last change of a registration that the controller knows, or 0.
+	// RegistryRevision is that of the last change of a registration or a premiere that the controller knows, or 0.
 	RegistryRevision int64 `cbor:",omitempty"`
 }
 
