@@ -60,5 +60,5 @@ In a large cluster, a disk that lacks exactly one write passes until one of that
 
 ## What remains
 
-A disk that lacks only premieres and moves loses them unnoticed, as a restore does (`DisksThatLackOnlyAPremiere` is the expected failure). The audit repairs the moves, since [no file is deleted on the word of an intent](verified-deletion.md).
+A disk that lacks only moves, or premieres of the last 2 s, loses them unnoticed, as a restore does (`DisksThatLackOnlyAPremiereOfTheLastSecond` is the expected failure). The audit repairs the moves, since [no file is deleted on the word of an intent](verified-deletion.md).
 Recording every commit would need a write on each storage node for each heartbeat of the controller.

@@ -19,8 +19,8 @@ A commit skips a gateway that misses a heartbeat of 2 s. Waiting for it would st
 ## What remains
 
 - If no write of an encoding reaches a gateway that is up, the commit finds no change and returns the earlier version. This was seen with a killed gateway before its restart, and with nginx's defaults, which drop the request of a client that has closed.
-- The last row misses gaps that an uncommitted encoding fills (`TestEncoders/WritesThatNeverArrive/OverAnUncommittedEncoding`). By reading, it also misses a rendition that is lost whole together with the multivariant playlist.
-- No commit follows a single file, so its loss after 50 s is only in the gateway's log.
+- Arrival times reveal [the gaps that an uncommitted encoding fills](bugs/s3_commit_hides_lost_encoder_writes.md). By reading, the last row misses a rendition that is lost whole together with the multivariant playlist.
+- No commit follows a single file, so it [waits longer, and `bucket staged` lists its loss](bugs/s3_single_file_put_fails_in_outage.md).
 - The last row refuses a segment that ffmpeg has replaced on purpose, and a rendition of which an earlier commit took the first segments. Another client must write those.
 
 ## Cost

@@ -15,3 +15,14 @@
 **Open.** Through a proxy or several gateways, files can still be dropped and an earlier playlist can win. The commit then fails, unless all files were dropped. `TestEncoders/ReorderedPlaylists` is the expected failure.
 
 **What failed.** An earlier note held that no server slower than ffmpeg could prevent this. With `-hls_flags single_file`, ffmpeg 5.1 sends an empty PUT, and the data in a POST without its options; the commit refuses the empty file.
+
+## Why the rest has no fix in the gateway
+
+A request that a proxy drops has never reached the cluster. For the order of playlists, these rules were worked through, and none was built:
+
+| Rule | Counterexample |
+| --- | --- |
+| The later arrival wins, by the cluster's time | The balancer has reordered the arrivals themselves. |
+| A playlist without `EXT-X-ENDLIST` replaces none with it | The same two requests are the end of one encoding and the start of the next. Ignoring the second would break the read of an acknowledged object, and let a commit publish the first playlist over segments that are being overwritten. |
+
+The commit fails in both cases, so no wrong video is published.

@@ -41,3 +41,17 @@ A retry after a lost response sends the last byte again although the file has ch
 
 **Open** `TestAccess/GrowingFile/grown-file` is the expected failure. A safe rollback needs a confirmation that writes the record, which would turn each skip of an import into a commit.
 Refusing a file that another process has open for writing would refuse the temporary files of many scripts. Neither was built.
+
+## A writer that has the file open
+
+**Symptom** An upload between two writes of a recorder saw no change. It replaced the video, with exit status 0 if the next write followed the response.
+
+**Fix** On Linux, `upload` and `tracks add` first ask for a read lease, which the kernel refuses while a process has the file open for writing. They then wait until it is closed or has been unchanged for 10 s, and fail before the first byte if it changes.
+So a script's temporary file is delayed, not refused.
+
+**Test** `TestUploadSendsNothingBetweenTwoWritesOfARecorder` and `TestWaitUntilIdle`, which failed without it.
+
+**Cost** Up to 10 s for a new file that its program keeps open, or that is on a network file system which refuses leases.
+
+**Still open** for a writer that pauses longer or reopens the file, for another user's file, and on other systems. No check can end that: until its next write, such a file equals a finished one.
+Only an undo remains, and the two that were tried above lost another client's confirmed upload.

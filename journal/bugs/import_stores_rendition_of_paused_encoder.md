@@ -32,3 +32,13 @@ One with encrypted segments cannot be inspected, and needs a review for its firs
 **Test** `TestNewMediaPlaylistWithAnotherNameDoesNotTakeTheIDOfItsDirectory`, `TestImportKeepsTakedownsAndWholeVideos/grown`.
 
 **Cost** A freshly copied `film/movie.m3u8` needs `--complete`. Two such renditions without a multivariant playlist still look like two episodes; their package later supersedes them.
+
+## Several such renditions
+
+**Fix** For 24 hours, the unreferenced media playlists of a directory need a review if all have one duration, within 0.2 s.
+
+**Test** `TestNewMediaPlaylistsOfOneDurationNeedAReview`, which failed without it.
+
+**Cost** Freshly copied episodes of exactly one length need `--complete`. Comparing pairs was rejected, because a directory of many clips nearly always has two of one length.
+
+**Still open** after a pause of over a day, and for renditions beside other titles or in directories of their own. Those buckets equal ones with episodes of one length. The subtest `PauseOfOverADay` is the expected failure.

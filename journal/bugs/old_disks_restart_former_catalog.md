@@ -34,3 +34,16 @@ For a catalog that grew from one member, one restored disk suffices.
 **Test.** `TestLateStorageNodesRevealOldDisks`, `TestDisksThatLackOnlyAnElectionOrANodeAreRefused` and `TestOrdinaryRestartOpensWithoutFourNodesAndNeedsNoRebuild`.
 
 **Cost.** The old state is served until the first late node answers. Each member calls a node that has been down since the restart once a second. The file `commits` uses its spare 8 bytes.
+
+## Premieres
+
+**Symptom.** Old disks that lacked only a premiere passed the comparison for good.
+
+**Fix.** The controller's poll also has the revision of the last changed premiere, which each node stores like that of the registry.
+
+**Test.** `TestDisksThatLackOnlyAnElectionOrANodeAreRefused/premiere`, which failed without it.
+
+**Cost.** One write in place on each disk for each second with a changed premiere. Such disks now need `vodstore catalog recover`.
+
+**Still open.** A premiere of the last 2 s before all members stop reaches no node. Storing it before the response would make a premiere need most storage nodes.
+For a single write in a large cluster, no fix keeps restarts available: while the nodes with that write are down, the members see exactly what they see after an ordinary restart with those nodes down.

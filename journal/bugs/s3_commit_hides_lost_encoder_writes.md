@@ -13,3 +13,16 @@
 **Cost.** See that page. A failed write with a token is answered 0.1 s later.
 
 **Open.** If the only gateway that has seen an encoding is down, the commit returns the earlier version, unmixed (`TestEncoders/KilledGateway/BeforeItsRestart`). A record in the catalog would narrow that, but cannot be written in an outage of metadata, or for a request that a proxy drops.
+
+## Gaps that an uncommitted encoding fills
+
+**Fix.** A staged object from ffmpeg keeps the arrival time of the other content that it has overwritten. ffmpeg writes each segment once and in order. So a file is of an earlier encoding if it arrived
+before an overwritten segment of its rendition, or before all the replacements although it follows one. The commit then gets 409 and names it.
+
+**Test.** `TestEncoders/WritesThatNeverArrive/OverAnUncommittedEncoding` drops each file in turn, and failed without the fix. It replaces a test whose two encodings had equal bytes, so that its video was correct.
+Three encodings by ffmpeg 5.1 of different lengths over one prefix still committed, as HLS with MPEG-TS or fragmented MP4, with `-http_persistent`, and as DASH.
+
+**Cost.** One more field in such an object. Segments that a balancer reorders can cause a needless 409.
+
+**Why the rest has no fix.** If no write of a rendition arrives, the cluster has received exactly the requests of a client that did not encode that rendition again. A repeated commit must succeed, and so must a ladder with one new rendition.
+A commit without changes could fail while a gateway is down. That was not built: a client repeats `_COMMIT` above all when its gateway has died, and would get 503 for a complete commit until that returns. It would not cover a proxy either.

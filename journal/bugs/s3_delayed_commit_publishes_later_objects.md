@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **What failed.** The time of a signature was rejected: it is by the client's clock, and a request with a token has none.
+
+**Why no fix exists.** A proxy that keeps the request gives the gateway the same bytes at the same time as a client that commits later, and that commit must succeed.
+The time of the first byte would pass the test, which delays only the last line, but no proxy behaves like that, so it was not built.

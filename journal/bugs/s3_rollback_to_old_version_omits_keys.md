@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What failed.** Deriving the keys from the version's archive was rejected: it has no ETags or metadata, and does not name its bucket.
+
+**Why no fix exists.** The bucket, the prefix, the metadata and the multipart ETags were only in the dropped snapshot, whose pack is purged. Guessed keys would be wrong answers, and could give another bucket the right to delete the video.
