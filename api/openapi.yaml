@@ -106,6 +106,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Purge"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/trash/{id}/versions/{version}:
+    parameters: [{$ref: "#/components/parameters/VideoID"}, {name: version, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: eraseVersion
+      summary: Destroy one version that is in the trash, as a restore does
+      description: An undelete then restores the last remaining version of its video. An upload still inherits its availability.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      responses:
+        "200":
+          description: What was destroyed, which is nothing if the trash lacks the version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Purge"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/buckets:
     get:
       operationId: listBuckets
@@ -648,7 +661,10 @@ paths:
                   - type: object
                     properties:
                       versions: {type: array, items: {type: string}, description: The current and the replaced versions.}
-                      purged_versions: {type: array, items: {type: string}, description: Those destroyed before their expiry in the last 90 days. Only the first 20 digits are equal on all sites.}
+                      purged_versions: {type: array, items: {type: string}, description: Those that clients have destroyed in the last 90 days. Only the first 20 digits are equal on all sites.}
+                      erased_versions: {type: array, items: {type: string}, description: "Those of purged_versions that were destroyed since the last delete, unless that was undone."}
+                      expired_versions: {type: array, items: {type: string}, description: Those that have expired in the last 90 days. A purge moves them to purged_versions.}
+                      trashed_versions: {type: object, additionalProperties: {type: string}, description: The SHA-256 of each version in the trash.}
                       orders:
                         type: object
                         description: Decimal numbers that increase with each change of their kind.

@@ -43,9 +43,15 @@ type StoredRestrictions struct {
 	Restrictions
 	// Versions are the current and the replaced ones. Any other is deleted, purged or expired.
 	Versions []string `json:"versions,omitempty"`
-	// PurgedVersions were destroyed before their expiry. Compare only their first 10 bytes, which the copies of all sites share.
-	PurgedVersions []string          `json:"purged_versions,omitempty"`
-	Orders         RestrictionOrders `json:"orders,omitzero"`
+	// PurgedVersions were destroyed by a client. Compare only their first 10 bytes, which the copies of all sites share.
+	PurgedVersions []string `json:"purged_versions,omitempty"`
+	// ErasedVersions are those of PurgedVersions that were destroyed since the last delete, unless that was undone.
+	ErasedVersions []string `json:"erased_versions,omitempty"`
+	// ExpiredVersions have reached the end of their retention. A purge still moves them to PurgedVersions.
+	ExpiredVersions []string `json:"expired_versions,omitempty"`
+	// TrashedVersions has the SHA-256 of each version in the trash.
+	TrashedVersions map[string]string `json:"trashed_versions,omitempty"`
+	Orders          RestrictionOrders `json:"orders,omitzero"`
 	// IsDeleteRestored means that only a restore has deleted the video.
 	IsDeleteRestored bool `json:"delete_restored,omitempty"`
 }

@@ -82,6 +82,15 @@ func (c *Client) EraseVideo(ctx context.Context, id string) (purge *api.Purge, e
 	return purge, err
 }
 
+// EraseVersion destroys one version that is in the trash. An undelete then restores the last remaining version of its video.
+func (c *Client) EraseVersion(ctx context.Context, id, version string) (purge *api.Purge, err error) {
+	if err := video.ValidateID(id); err != nil {
+		return nil, err
+	}
+	err = c.callJSON(ctx, request{method: http.MethodDelete, path: "/v1/trash/" + id + "/versions/" + url.PathEscape(version), slowResponse: true}, nil, &purge)
+	return purge, err
+}
+
 // buildQuery omits the empty values.
 func buildQuery(values map[string]string) url.Values {
 	query := url.Values{}

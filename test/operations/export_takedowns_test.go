@@ -2,9 +2,11 @@ package operations_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -111,6 +113,8 @@ func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
 	runSubtest("a later record supersedes only a restored delete", testLaterRecordSupersedesDelete)
 	runSubtest("a delete covers earlier versions", testDeleteCoversEarlierVersions)
 	runSubtest("a purge reaches the version of an earlier restore", testPurgeReachesRestoredVersions)
+	runSubtest("a purge reaches the trash and the current version", testPurgeReachesTrashedAndCurrentVersions)
+	runSubtest("a delete applies although its content was uploaded again", testDeleteBeforeUploadOfSameContent)
 	runSubtest("a failed delete is completed", testFailedDeleteIsCompleted)
 	runSubtest("each takedown applies once", testEachTakedownAppliesOnce)
 	runSubtest("a deleted video that was never stored leaves no availability", testUnstoredVideoLeavesNoAvailability)
@@ -212,6 +216,87 @@ func testPurgeReachesRestoredVersions(t *testing.T, f *exportFixture) {
 	list, err = f.target.client.ListVersions(t.Context(), "unpurged")
 	require.NoError(t, err)
 	require.Len(t, list.Versions, 1, "a purge has preceded the delete")
+}
+
+// listClipNumbers returns the arguments of generateClip for the versions of id in the target, the current one first.
+func (f *exportFixture) listClipNumbers(id string) (numbers []int) {
+	list, err := f.target.client.ListVersions(f.t.Context(), id)
+	require.NoError(f.t, err, id)
+	for _, version := range list.Versions {
+		numbers = append(numbers, slices.IndexFunc([]byte{0, 1, 2, 3}, func(number byte) bool {
+			return fmt.Sprintf("%x", sha256.Sum256(generateClip(number))) == version.SHA256
+		}))
+	}
+	return numbers
+}
+
+func testPurgeReachesTrashedAndCurrentVersions(t *testing.T, f *exportFixture) {
+	ids := []string{"only-version", "last-version", "unexported-purge", "reused-id", "in-trash", "kept-current", "erased"}
+	for _, id := range ids {
+		f.upload(id, generateClip(1), client.UploadOptions{})
+	}
+	f.repeatRestore()
+	f.upload("last-version", generateClip(2), client.UploadOptions{})
+	f.source.requireSuccess(t, "delete", "in-trash")
+	f.repeatRestore("--replace")
+	f.target.requireSuccess(t, "withdraw", "only-version")
+	f.source.requireSuccess(t, "undelete", "in-trash")
+	replaceAndPurge := func(id string) {
+		replaced, err := f.source.client.GetVideo(t.Context(), id)
+		require.NoError(t, err)
+		f.upload(id, generateClip(3), client.UploadOptions{})
+		_, err = f.source.client.PurgeVersion(t.Context(), id, replaced.Version)
+		require.NoError(t, err)
+	}
+	for _, id := range []string{"only-version", "last-version", "reused-id", "in-trash", "kept-current"} {
+		replaceAndPurge(id)
+	}
+	f.mirror("0 failed")
+	replaceAndPurge("unexported-purge")
+	f.source.requireSuccess(t, "delete", "only-version", "last-version", "unexported-purge", "reused-id", "erased")
+	f.upload("reused-id", generateClip(2), client.UploadOptions{})
+	_, err := f.source.client.EraseVideo(t.Context(), "erased")
+	require.NoError(t, err)
+	f.mirror("0 failed")
+	f.run(f.target, 1, "1 failed", "import", exportURL)
+	assert.Equal(t, "kept-current: withdrawn\nreused-id: available\n", f.target.requireSuccess(t, "availability", "kept-current", "reused-id"))
+	for id, expectedCount := range map[string]int{"only-version": 0, "last-version": 1, "unexported-purge": 0, "reused-id": 0, "in-trash": 0, "erased": 1} {
+		restrictions, err := f.target.client.GetRestrictions(t.Context(), id)
+		require.NoError(t, err)
+		assert.Len(t, restrictions.TrashedVersions, expectedCount, id)
+	}
+	f.target.requireSuccess(t, "undelete", "last-version")
+	assert.Equal(t, []int{1}, f.listClipNumbers("last-version"))
+	f.source.requireSuccess(t, "undelete", "only-version")
+	f.repeatRestore("--replace")
+	assert.Equal(t, "only-version: withdrawn\n", f.target.requireSuccess(t, "availability", "only-version"), "the erased entry had a client's withdrawal")
+	assert.Equal(t, []int{3}, f.listClipNumbers("kept-current"))
+}
+
+func testDeleteBeforeUploadOfSameContent(t *testing.T, f *exportFixture) {
+	ids := []string{"same-content", "same-content-later", "same-version"}
+	for number := range byte(2) {
+		for _, id := range ids {
+			f.upload(id, generateClip(1+number), client.UploadOptions{})
+		}
+		f.repeatRestore("--replace")
+	}
+	f.source.requireSuccess(t, append([]string{"delete"}, ids...)...)
+	f.upload("same-content", generateClip(2), client.UploadOptions{})
+	f.source.requireSuccess(t, "undelete", "same-version")
+	f.mirror("0 failed")
+	f.upload("same-content-later", generateClip(2), client.UploadOptions{})
+	f.repeatRestore()
+	assert.Equal(t, [][]int{{2}, {2}, {2, 1}}, [][]int{f.listClipNumbers(ids[0]), f.listClipNumbers(ids[1]), f.listClipNumbers(ids[2])})
+
+	expected, err := f.target.client.GetVideo(t.Context(), "same-content")
+	require.NoError(t, err)
+	f.source.requireSuccess(t, "delete", "same-content")
+	f.source.requireSuccess(t, "undelete", "same-content")
+	f.repeatRestore()
+	actual, err := f.target.client.GetVideo(t.Context(), "same-content")
+	require.NoError(t, err)
+	assert.Equal(t, expected.Version, actual.Version, "the delete was applied twice")
 }
 
 func testUnstoredVideoLeavesNoAvailability(t *testing.T, f *exportFixture) {

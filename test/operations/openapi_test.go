@@ -202,6 +202,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("listTrash", http.StatusOK, "?id=openapi", "")
 	call("listChanges", http.StatusOK, "?operation=delete&operation=upload", "")
 	call("listChanges", http.StatusBadRequest, "?after=0", "")
+	call("eraseVersion", http.StatusOK, "", "")
 	call("eraseVideo", http.StatusOK, "", "")
 	call("undeleteVideo", http.StatusNotFound, "", "")
 	require.Empty(t, slices.Collect(maps.Keys(uncalled)))

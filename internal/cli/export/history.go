@@ -16,7 +16,9 @@ type contentHistory struct {
 	// Replaced are versions of the record's video, and Deleted those of deleted videos that have had its ID.
 	Replaced []string `json:"replaced,omitempty"`
 	Deleted  []string `json:"deleted,omitempty"`
-	// Retained has the SHA-256 by version of those that the cluster may still retain, and Purged those that a client has destroyed there.
+	// DeleteOrder is that of the last delete which has added to Deleted. It decides if the record's own content is among those.
+	DeleteOrder uint64 `json:"delete_order,omitempty,string"`
+	// Retained has the SHA-256 by version of those that a client can still purge in the cluster, and Purged those that a client has destroyed there.
 	Retained map[string]string `json:"retained,omitempty"`
 	Purged   []string          `json:"purged,omitempty"`
 }
@@ -32,36 +34,60 @@ func (r *record) inheritHistory(previous *record, stored *api.StoredRestrictions
 	}
 	r.History = previous.History
 	r.recordPurges(previous, stored)
-	if previous.SHA256 == "" || previous.SHA256 == r.SHA256 {
+	isDeleted := (!previous.DeletedAt.IsZero() || stored.Orders.Delete > 0) && !slices.Contains(stored.Versions, previous.Version)
+	if previous.SHA256 == "" || previous.SHA256 == r.SHA256 && (!isDeleted || !previous.isFollowedByDelete(stored)) {
 		return
 	}
 	replaced, deleted := append(slices.Clip(r.History.Replaced), previous.SHA256), r.History.Deleted
-	if (!previous.DeletedAt.IsZero() || stored.Orders.Delete > 0) && !slices.Contains(stored.Versions, previous.Version) {
+	if isDeleted {
 		replaced, deleted = nil, slices.Concat(deleted, replaced)
+	}
+	if isDeleted && previous.isFollowedByDelete(stored) {
+		r.History.DeleteOrder = stored.Orders.Delete
 	}
 	r.History.Replaced, r.History.Deleted = truncateHistory(replaced), truncateHistory(deleted)
 }
 
-// recordPurges omits content that another version still has. An expiry alone changes no record.
+// isFollowedByDelete reports whether the cluster has deleted the ID since it had the version of the record, unless that has been undone.
+func (r *record) isFollowedByDelete(stored *api.StoredRestrictions) bool {
+	if _, isTrashed := stored.TrashedVersions[r.Version]; isTrashed || !r.DeletedAt.IsZero() {
+		return true
+	}
+	// A record of v0.8.0 has no orders, and after a take-over the cluster has its own order for the delete that preceded the record.
+	isComparable := r.Orders.Availability > 0 && (stored.Restored.DeleteOrder == 0 || containsSibling(stored.PurgedVersions, r.Version))
+	return isComparable && stored.Orders.Delete > r.Orders.Delete
+}
+
+// recordPurges omits content that another version still has, and the erasure of a deleted video, which the trash of another cluster outlasts.
+// An expiry alone changes no record.
 func (r *record) recordPurges(previous *record, stored *api.StoredRestrictions) {
 	candidates, isReplaced := map[string]string{}, previous.Version != r.Version
-	if maps.Copy(candidates, r.History.Retained); isReplaced && previous.Version != "" {
+	if maps.Copy(candidates, r.History.Retained); previous.Version != "" {
 		candidates[previous.Version] = previous.SHA256
 	}
-	retained, purged, isServed := map[string]string{}, slices.Clone(r.History.Purged), map[string]bool{r.SHA256: true}
+	retained, purged, isServed := map[string]string{}, slices.Clone(r.History.Purged), map[string]bool{}
 	for _, version := range slices.Sorted(maps.Keys(candidates)) {
 		digest := candidates[version]
+		_, isTrashed := stored.TrashedVersions[version]
 		switch {
-		case slices.Contains(stored.Versions, version):
+		case slices.Contains(stored.Versions, version) || isTrashed && stored.IsDeleted:
 			retained[version], isServed[digest] = digest, true
+		case containsSibling(stored.ErasedVersions, version) && previous.isFollowedByDelete(stored):
 		case containsSibling(stored.PurgedVersions, version):
 			purged = append(purged, digest)
-		case !isReplaced:
+		case !isReplaced || containsSibling(stored.ExpiredVersions, version) && len(retained) < maxHistoryLength:
 			retained[version] = digest
 		}
 	}
-	r.History.Purged = truncateHistory(slices.DeleteFunc(purged, func(digest string) bool { return isServed[digest] }))
-	if r.History.Retained = nil; len(retained) > 0 {
+	isServed[r.SHA256] = isServed[r.SHA256] || isReplaced
+	purged = slices.DeleteFunc(purged, func(digest string) bool { return isServed[digest] })
+	r.History.Purged, r.History.Retained = nil, nil
+	for _, digest := range truncateHistory(purged) {
+		if !slices.Contains(r.History.Purged, digest) {
+			r.History.Purged = append(r.History.Purged, digest)
+		}
+	}
+	if delete(retained, r.Version); len(retained) > 0 {
 		r.History.Retained = retained
 	}
 }

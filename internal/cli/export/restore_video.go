@@ -23,6 +23,8 @@ type videoRestore struct {
 	exported *record
 	// stored is the video of the cluster, or nil.
 	stored *api.Video
+	// restrictions are those of the ID in the cluster.
+	restrictions *api.StoredRestrictions
 	// applied is the state in the cluster, and expected that after this restore.
 	applied, expected api.RestoreState
 }
@@ -37,12 +39,14 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 	if err != nil {
 		return outcomeFailed, err
 	}
-	v := &videoRestore{Restore: r, exported: exported, stored: stored, applied: restrictions.Restored}
+	v := &videoRestore{Restore: r, exported: exported, stored: stored, restrictions: &restrictions, applied: restrictions.Restored}
 	// A delete moves the retained versions to the trash, and a replacement retains another one.
-	hasPurged, purgeErr := v.purgeVersions(ctx)
-	result, err := v.applyRecord(ctx, &restrictions, command.WasDeleted(lookupErr))
-	if v.stored != stored && purgeErr == nil {
-		_, purgeErr = v.purgeVersions(ctx)
+	hasPurged, purgeErr := v.purgeVersions(ctx, restrictions.TrashedVersions)
+	result, err := v.applyRecord(ctx, command.WasDeleted(lookupErr))
+	if v.stored != stored && purgeErr == nil && len(exported.History.Purged) > 0 {
+		if restrictions, purgeErr = readRestrictions(ctx, r.Client, exported.ID); purgeErr == nil {
+			_, purgeErr = v.purgeVersions(ctx, restrictions.TrashedVersions)
+		}
 	}
 	switch {
 	case purgeErr != nil && result == outcomeFailed:
@@ -55,10 +59,20 @@ func (r *Restore) restoreVideo(ctx context.Context, exported *record) (outcome, 
 	return result, err
 }
 
-// purgeVersions destroys the retained versions whose content the source has purged.
-func (v *videoRestore) purgeVersions(ctx context.Context) (hasPurged bool, _ error) {
+// purgeVersions destroys the retained and the trashed versions whose content the source has purged. trashed has the SHA-256 of the latter.
+func (v *videoRestore) purgeVersions(ctx context.Context, trashed map[string]string) (hasPurged bool, _ error) {
+	for version, digest := range trashed {
+		if !slices.Contains(v.exported.History.Purged, digest) {
+			continue
+		} else if v.IsDryRun {
+			return true, nil
+		} else if _, err := v.Client.EraseVersion(ctx, v.exported.ID, version); err != nil {
+			return false, fmt.Errorf("erase version %s from the trash, which the source has purged: %w", version, err)
+		}
+		hasPurged = true
+	}
 	if v.stored == nil || len(v.exported.History.Purged) == 0 {
-		return false, nil
+		return hasPurged, nil
 	}
 	list, err := v.Client.ListVersions(ctx, v.exported.ID)
 	if err != nil {
@@ -76,9 +90,9 @@ func (v *videoRestore) purgeVersions(ctx context.Context) (hasPurged bool, _ err
 	return hasPurged, nil
 }
 
-// applyRecord takes the restrictions of the ID in the cluster, and whether that has deleted its video.
-func (v *videoRestore) applyRecord(ctx context.Context, restrictions *api.StoredRestrictions, wasDeleted bool) (outcome, error) {
-	exported, stored := v.exported, v.stored
+// applyRecord takes whether the cluster has deleted the video of the ID.
+func (v *videoRestore) applyRecord(ctx context.Context, wasDeleted bool) (outcome, error) {
+	exported, stored, restrictions := v.exported, v.stored, v.restrictions
 	isDeleted := !exported.DeletedAt.IsZero() || wasDeleted && !restrictions.IsDeleteRestored
 	if order := exported.Orders.Availability; !isDeleted && restrictions.IsDeleteRestored && order > 0 && order < v.applied.DeleteOrder {
 		if isDeleted = true; !v.IncludesDeleted {
@@ -94,6 +108,8 @@ func (v *videoRestore) applyRecord(ctx context.Context, restrictions *api.Stored
 	switch {
 	case isOmitted:
 		return v.omitDeletedVideo(ctx, restrictions.IsDeleted)
+	case v.hasContent() && v.hasDeletedVideo():
+		return v.replaceDeletedVideo(ctx)
 	case v.hasContent() && !isRestoring(stored):
 		return v.updateVideo(ctx)
 	case v.hasContent() && v.IsDryRun:
@@ -108,6 +124,13 @@ func (v *videoRestore) applyRecord(ctx context.Context, restrictions *api.Stored
 
 func (v *videoRestore) hasContent() bool {
 	return v.stored != nil && v.stored.SHA256 == v.exported.SHA256
+}
+
+// hasDeletedVideo reports whether the stored content may be from before a delete of the source that no restore has applied.
+func (v *videoRestore) hasDeletedVideo() bool {
+	history := &v.exported.History
+	isUnapplied := v.applied.DeleteOrder < history.DeleteOrder || v.applied.IsDeletePending
+	return isUnapplied && v.exported.DeletedAt.IsZero() && v.stored.Version != v.exported.Version && slices.Contains(history.Deleted, v.stored.SHA256)
 }
 
 // hasAppliedDelete reports whether a restore has completed the delete of order, so that any video is a client's later write.
@@ -158,16 +181,16 @@ func (v *videoRestore) copyVideo(ctx context.Context, mayFollowDelete bool) (out
 func (v *videoRestore) storeKeptPeriod(ctx context.Context) (kept video.Availability, err error) {
 	if v.stored != nil && isRestoring(v.stored) {
 		return v.getKeptPeriod(), nil
-	} else if kept = getStoredAvailability(v.stored); v.stored == nil && v.applied.DeleteOrder > 0 {
+	} else if v.stored == nil && v.applied.DeleteOrder > 0 {
 		// This request ends the availability of a restored delete that has no video in the trash.
 		if _, err := v.Client.AddRestrictions(ctx, v.exported.ID, api.Restrictions{Restored: v.applied}); err != nil {
 			return kept, err
-		}
-		restrictions, err := v.Client.GetRestrictions(ctx, v.exported.ID)
-		if err != nil {
+		} else if *v.restrictions, err = v.Client.GetRestrictions(ctx, v.exported.ID); err != nil {
 			return kept, err
 		}
-		kept = video.Availability{IsWithdrawn: restrictions.IsWithdrawn, Period: video.Period(restrictions.Period)}
+	}
+	if kept = getStoredAvailability(v.stored); v.stored == nil {
+		kept = video.Availability{IsWithdrawn: v.restrictions.IsWithdrawn, Period: video.Period(v.restrictions.Period)}
 		if kept.From.Equal(api.RestoringPeriod.From) {
 			kept.Period = v.getKeptPeriod().Period
 		}
@@ -183,9 +206,14 @@ func (v *videoRestore) getKeptPeriod() video.Availability {
 	return video.Availability{Period: video.Period{From: schema.DecodeTime(v.applied.KeptFrom), Until: schema.DecodeTime(v.applied.KeptUntil)}}
 }
 
-// refuseReplacement applies the takedowns of the record if the cluster has an earlier version of its video.
+// refuseReplacement applies the takedowns of the record if the cluster has an earlier version of its video, and withdraws that if the source has purged it.
 func (v *videoRestore) refuseReplacement(ctx context.Context) (err error) {
-	if slices.Contains(v.exported.History.Replaced, v.stored.SHA256) {
+	if history := &v.exported.History; slices.Contains(history.Purged, v.stored.SHA256) && history.containsDigest(v.stored.SHA256) {
+		v.exported.IsWithdrawn = true
+		v.expected = v.exported.getRestoreState(v.applied)
+		_, err = v.addNewRestrictions(ctx)
+		return errors.Join(fmt.Errorf("video %q already exists with content that the source has purged, so it is withdrawn: pass --replace to replace it, and then publish it", v.exported.ID), err)
+	} else if slices.Contains(v.exported.History.Replaced, v.stored.SHA256) {
 		_, err = v.addNewRestrictions(ctx)
 	}
 	return errors.Join(fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it", v.exported.ID), err)

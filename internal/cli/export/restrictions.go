@@ -53,6 +53,7 @@ func (r *record) restrictAvailability(other video.Availability) {
 
 // addRestrictions takes those of the ID in the cluster. PublicPatterns select no file that was hidden before.
 func (r *record) addRestrictions(stored *api.StoredRestrictions) {
+	r.recordPurges(r, stored)
 	isRemoved := len(stored.Versions) > 0 && !slices.Contains(stored.Versions, r.Version)
 	r.restrictAvailability(video.Availability{Period: video.Period(stored.Period), IsWithdrawn: stored.IsWithdrawn || isRemoved})
 	r.Hides, r.Orders = stored.Hides, stored.Orders

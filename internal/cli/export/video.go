@@ -101,8 +101,9 @@ func (e *exporter) restrictRecord(ctx context.Context, previous *record) error {
 	}
 	stored, err := e.client.GetRestrictions(ctx, previous.ID)
 	restricted := *previous
-	stored.Orders.Delete = previous.Orders.Delete // The record's content has not followed a later delete.
-	if restricted.addRestrictions(&stored); err != nil || reflect.DeepEqual(&restricted, previous) {
+	restricted.addRestrictions(&stored)
+	restricted.Orders.Delete = previous.Orders.Delete // The record's content has not followed a later delete.
+	if err != nil || reflect.DeepEqual(&restricted, previous) {
 		return err
 	}
 	return e.writeRecord(ctx, &restricted)

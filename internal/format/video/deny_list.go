@@ -41,7 +41,7 @@ type DenyList struct {
 	Held HeldAvailability `cbor:"7,keyasint,omitzero"`
 	// Restored is zero unless a restore has applied a takedown.
 	Restored RestoredTakedowns `cbor:"9,keyasint,omitzero"`
-	// Uncopied is stored on a standby, while the ID has no current version there.
+	// Uncopied applies while the ID has no current version.
 	Uncopied UncopiedAvailability `cbor:"10,keyasint,omitzero"`
 }
 
@@ -67,7 +67,8 @@ func (r RestoredTakedowns) CoversDelete(order uint64, deletion Deletion) bool {
 	return order > 0 && deletion.RepeatedAt.IsZero() && (r.State.IsDeletePending || r.TrashOrder == order)
 }
 
-// UncopiedAvailability is that of a video whose bytes the mirror has yet to copy. It ends with the ID's next delete, which changes DeletionOrder.
+// UncopiedAvailability is that of a video whose bytes the mirror has yet to copy, or whose last version in the trash a restore has erased.
+// It ends with the ID's next delete, unless that finds no video and updates DeletionOrder.
 type UncopiedAvailability struct {
 	Held          HeldAvailability `cbor:"1,keyasint"`
 	DeletionOrder uint64           `cbor:"2,keyasint,omitempty"`

@@ -26,7 +26,7 @@ func (s *Server) findVideoID(request *http.Request) (id string) {
 	if rest, found := strings.CutPrefix(request.URL.Path, "/v1/videos/"); found {
 		id, _, _ = strings.Cut(rest, "/")
 	} else if rest, found := strings.CutPrefix(request.URL.Path, "/v1/trash/"); found {
-		id = rest
+		id, _, _ = strings.Cut(rest, "/")
 	} else if rest, found := strings.CutPrefix(request.URL.Path, "/v1/mirror/videos/"); found {
 		id = rest
 	} else if strings.HasPrefix(request.URL.Path, tus.BasePath) {

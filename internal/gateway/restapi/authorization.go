@@ -34,7 +34,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	},
 	credentials.ScopeErase: {
 		"GET /v1/videos", "/v1/search",
-		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions", "/v1/trash", "/v1/trash/{id}", "/v1/changes",
+		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions", "/v1/trash", "/v1/trash/{id}", "/v1/trash/{id}/versions/{version}", "/v1/changes",
 	},
 	credentials.ScopeOperate: {
 		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}/versions", "/v1/retained-versions",

@@ -107,6 +107,8 @@ func (s *Server) newAPIMux() *http.ServeMux {
 		"DELETE /v1/trash/{id}":         s.writeVideoOnce(http.StatusOK, withVideoID(s.eraseVideo)),
 		"POST /v1/videos/{id}/undelete": s.writeVideoOnce(http.StatusOK, withVideoID(s.undeleteVideo)),
 
+		"DELETE /v1/trash/{id}/versions/{version}": s.writeVideoOnce(http.StatusOK, withVideoID(s.eraseVersion)),
+
 		"GET /v1/videos/{id}/settings":      repeatAfterRemoval(withVideoID(s.getSettings)),
 		"GET /v1/videos/{id}/restrictions":  withVideoID(s.getRestrictions),
 		"POST /v1/videos/{id}/restrictions": s.writeVideoOnce(http.StatusOK, s.limitBodyMemory(maxPatternsBodyBytes, withVideoID(s.postRestrictions))),

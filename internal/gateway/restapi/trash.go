@@ -71,3 +71,16 @@ func (s *Server) eraseVideo(writer http.ResponseWriter, request *http.Request, i
 	}
 	return writePurge(writer, id, purge)
 }
+
+// eraseVersion is idempotent, like deleteVideo.
+func (s *Server) eraseVersion(writer http.ResponseWriter, request *http.Request, id string) error {
+	version, err := parsePathVersion(request)
+	if err != nil {
+		return err
+	}
+	purge, err := s.Catalog.EraseTrashedVersion(request.Context(), id, version)
+	if err != nil {
+		return err
+	}
+	return writePurge(writer, id, purge)
+}

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"net/http"
 	"slices"
 
@@ -29,10 +30,21 @@ func (s *Service) GetRestrictions(ctx context.Context, id string) (*api.StoredRe
 	for _, record := range state.ListServedVersions() {
 		result.Versions = append(result.Versions, record.GetPublicVersion().String())
 	}
-	for version := range restrictions.Removals {
+	for version, order := range restrictions.Removals {
 		result.PurgedVersions = append(result.PurgedVersions, version.String())
+		if deleteOrder := state.GetLastOrder(); deleteOrder > 0 && order >= deleteOrder && restrictions.Undeleted == nil {
+			result.ErasedVersions = append(result.ErasedVersions, version.String())
+		}
 	}
 	slices.Sort(result.PurgedVersions)
+	slices.Sort(result.ErasedVersions)
+	for _, version := range state.Expired {
+		result.ExpiredVersions = append(result.ExpiredVersions, version.String())
+	}
+	result.TrashedVersions = map[string]string{}
+	for _, record := range state.ListTrashedVersions() {
+		result.TrashedVersions[record.GetPublicVersion().String()] = hex.EncodeToString(record.SHA256[:])
+	}
 	return result, nil
 }
 

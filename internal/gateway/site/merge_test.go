@@ -372,14 +372,32 @@ func TestFailbackKeepsARollbackWhoseReplacedVersionHasExpired(t *testing.T) {
 	})
 }
 
-// The primary acknowledges a purge of an expired version without a record, so the expiry must end it on the standby.
+func TestFailbackKeepsAPurgeOfAnExpiredVersion(t *testing.T) {
+	for _, namesVersion := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, 0, videoIDs[:1])
+			defer s.stop()
+			s.runHistory("upload, mirror, upload, mirror, promote, promoted rollback, former expire")
+			var version *video.Version
+			if namesVersion {
+				version = &s.uploads[s.ids[0]][0].Version
+			}
+			_, err := s.primary.catalog.PurgeRetainedVersions(t.Context(), s.ids[0], version, video.Precondition{})
+			require.NoError(t, err)
+			s.primary, s.standby = s.standby, s.primary
+			s.demoteSite(s.standby, api.StandbyUpdate{})
+			s.sendSnapshot(s.standby, s.primary, true, true)
+			require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "v0 IsWithdrawn:true")
+		})
+	}
+}
+
+// A primary of v0.8.0 acknowledges a purge of an expired version without a record, so the expiry must end it on the standby.
 func TestStandbyServesNoVersionThatWasPurgedAfterItsExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation(t, 0, videoIDs[:1])
 		defer s.stop()
 		s.runHistory("upload, mirror, upload, expire")
-		_, err := s.primary.catalog.PurgeRetainedVersions(t.Context(), s.ids[0], &s.uploads[s.ids[0]][0].Version, video.Precondition{})
-		require.NoError(t, err)
 		s.mirrorVideo(false)
 		require.Empty(t, s.readPermissions(s.standby, s.ids[0]))
 		s.mirrorVideo(true)

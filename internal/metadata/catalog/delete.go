@@ -135,7 +135,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 		return nil, err
 	}
 	if !d.isDuringRebuild {
-		return next.change, nil
+		return next.change, d.keepUncopiedAvailability(ctx, state, next, action.TrashRetention)
 	}
 	takedown := Takedown{NeedsNotices: d.needsNotices()}
 	if action.TrashRetention > 0 {

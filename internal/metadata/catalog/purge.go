@@ -102,6 +102,11 @@ func (p *Purge) setSums(records []*video.Record) {
 func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVersion *video.Version, precondition video.Precondition) (*Purge, error) {
 	purge := &Purge{PublicVersion: publicVersion}
 	return purge, c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
+		if _, err := c.applySteps(ctx, id, func(ctx context.Context) (*change, error) {
+			return c.prepareExpiredPurge(ctx, id, publicVersion, precondition)
+		}); err != nil {
+			return err
+		}
 		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) {
 			current, retained := state.Current, state.selectRetained(purge.isSelected)
 			switch {
@@ -116,6 +121,35 @@ func (c *Catalog) PurgeRetainedVersions(ctx context.Context, id string, publicVe
 			return retained, precondition.Check(current)
 		})
 	})
+}
+
+// prepareExpiredPurge records the purge of a batch of versions that have expired, because a restored cluster or another site may still have them.
+// It returns nil if none is left, or if the purge is to be refused.
+func (c *Catalog) prepareExpiredPurge(ctx context.Context, id string, publicVersion *video.Version, precondition video.Precondition) (*change, error) {
+	stored, err := c.GetVideoState(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	state := stored.getState()
+	expired := slices.DeleteFunc(stored.Expired, func(version video.Version) bool {
+		return publicVersion != nil && !version.IsSibling(*publicVersion) || state.FindSibling(version) != nil
+	})
+	if len(expired) == 0 || publicVersion == nil && state.Current == nil || precondition.Check(state.Current) != nil {
+		return nil, nil
+	}
+	getHistory(ctx).requiresRange = true
+	next := &change{markers: MarkerBatch{VideoID: id}}
+	for _, version := range expired[:min(len(expired), purgesPerWrite)] {
+		reference, order := video.Reference{ID: id, Version: version}, max(stored.RemovalOrders[version], schema.EncodeTime(c.Now()))
+		next.conditions = append(next.conditions, kv.HasRevision(schema.FormatVersionKey(schema.DeletionPrefix, reference), stored.removalRevisions[version]))
+		next.operations = append(next.operations, putRemovedVersion(reference, order))
+		next.markers.Markers = append(next.markers.Markers, videostate.NewRemovalMarker(reference, order))
+	}
+	next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPurge, nil, getActor(ctx), c.Now())}
+	if publicVersion != nil {
+		next.changes[0].Version = *publicVersion
+	}
+	return next, nil
 }
 
 // PurgeVersion is PurgeRetainedVersions for one record of a version that may have been converted. Call it within RunRepeatableWrite.

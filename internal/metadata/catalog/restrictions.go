@@ -17,7 +17,8 @@ import (
 )
 
 func (s *VideoState) getState() *videostate.State {
-	state := &videostate.State{ID: s.ID, Deletions: s.Deletions, Held: cmp.Or(s.DenyList, &video.DenyList{}).Held}
+	list := cmp.Or(s.DenyList, &video.DenyList{})
+	state := &videostate.State{ID: s.ID, Deletions: s.Deletions, Held: list.Held, Uncopied: list.Uncopied}
 	for _, version := range s.Versions {
 		if version == s.GetCurrent() {
 			state.Current = &version.Record
@@ -45,6 +46,12 @@ func (s *VideoState) ListServedVersions() []*video.Record {
 		return nil
 	}
 	return append(slices.DeleteFunc(state.Retained, func(record *video.Record) bool { return state.IsTrashed(record) || state.IsErased(record) }), state.Current)
+}
+
+// ListTrashedVersions returns the entries of the trash and the versions that they have replaced.
+func (s *VideoState) ListTrashedVersions() []*video.Record {
+	state := s.getState()
+	return slices.DeleteFunc(state.Retained, func(record *video.Record) bool { return !state.IsTrashed(record) })
 }
 
 // GetRestoredTakedowns returns the zero value if no restore has restricted the ID.
@@ -142,8 +149,10 @@ func (c *Catalog) prepareRestrictionStep(ctx context.Context, id string, restric
 		patterns, listErr := c.ListPatternMarkers(ctx, applied.Current.Reference())
 		next.markers.Markers = append(patterns, next.markers.Markers...)
 		return next, cmp.Or(listErr, c.getShard(id).addMarkerRepair(ctx, next, applied.Current.Reference()))
-	} else if next != nil || err != nil {
-		return next, err
+	} else if next != nil {
+		return next, c.keepUncopiedAvailability(ctx, state, applied, retainFor)
+	} else if err != nil {
+		return nil, err
 	}
 	batches := divideIntoPurgeBatches(state.ListPurgedBy(&restrictions))
 	if len(batches) == 0 {
@@ -151,6 +160,26 @@ func (c *Catalog) prepareRestrictionStep(ctx context.Context, id string, restric
 	}
 	next, _, err := c.preparePurge(ctx, batches[0], removal{videostate.OperationPurge, c.needsNotices()})
 	return next, err
+}
+
+// keepUncopiedAvailability extends the change of a delete that finds no video, which would end the uncopied availability of the ID.
+// An upload inherits that for retainFor, as it would from the trash.
+func (c *Catalog) keepUncopiedAvailability(ctx context.Context, state *storedState, deleted transition, retainFor time.Duration) error {
+	if state.Current != nil || deleted.GetLastOrder() == state.GetLastOrder() || retainFor == 0 {
+		return nil
+	}
+	withoutTrash := *state
+	withoutTrash.Deletions = schema.Deletions{} // The delete writes their key, which a transaction may do only once.
+	edit, err := c.prepareDenyListEdit(ctx, &withoutTrash, func(list *video.DenyList) (bool, videostate.Operation) {
+		availability := list.Uncopied.GetAvailability(c.Now(), state.GetLastOrder())
+		list.Uncopied = video.UncopiedAvailability{Held: video.HeldAvailability{Availability: availability, ExpiresAt: c.Now().Add(retainFor)}, DeletionOrder: deleted.GetLastOrder()}
+		return !availability.IsZero(), ""
+	})
+	if edit != nil {
+		deleted.change.addChange(edit)
+		deleted.change.markers.Markers = append(edit.markers.Markers, deleted.change.markers.Markers...)
+	}
+	return err
 }
 
 // prepareDenyListStep adds the hides of restrictions, and its availability if no record can store that.

@@ -110,6 +110,48 @@ func (c *Catalog) EraseTrash(ctx context.Context, id string, expectedEntries ...
 	})
 }
 
+// EraseTrashedVersion destroys the records of id in the trash that have publicVersion. The other versions of their video stay restorable.
+func (c *Catalog) EraseTrashedVersion(ctx context.Context, id string, publicVersion video.Version) (*Purge, error) {
+	purge := &Purge{IsErasure: true, PublicVersion: &publicVersion}
+	return purge, c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
+		getHistory(ctx).requiresRange = true
+		if _, err := c.applySteps(ctx, id, func(ctx context.Context) (*change, error) { return c.prepareEntryErasure(ctx, id, publicVersion) }); err != nil {
+			return err
+		}
+		return c.purgeOnce(ctx, id, purge, func(state *storedState) ([]*video.Record, error) { return state.selectRetained(purge.isSelected), nil })
+	})
+}
+
+// prepareEntryErasure returns nil once the trash can lose publicVersion. If that is an entry, the last version that it has
+// replaced takes its role, or else the deny list takes its availability.
+func (c *Catalog) prepareEntryErasure(ctx context.Context, id string, publicVersion video.Version) (*change, error) {
+	state, err := c.getShard(id).readAllVersions(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	entries := state.ListTrashEntries(c.Now())
+	index := slices.IndexFunc(entries, func(entry *video.Record) bool { return entry.GetPublicVersion() == publicVersion })
+	if index < 0 {
+		return nil, nil
+	}
+	entry := entries[index]
+	successors := state.selectRetained(func(record *video.Record) bool {
+		return state.IsTrashed(record) && record.Deletion.IsZero() && record.FirstCreatedAt.Equal(entry.FirstCreatedAt) && record.GetPublicVersion() != publicVersion
+	})
+	if len(successors) > 0 {
+		next, err := state.prepareCommand(c.newCommand(ctx, videostate.ReplaceTrashEntry{Entry: entry.Version, Successor: successors[0].Version}, video.Precondition{}))
+		return next.change, err
+	} else if state.Current != nil || index > 0 {
+		return nil, nil
+	}
+	return c.prepareDenyListEdit(ctx, state, func(list *video.DenyList) (bool, videostate.Operation) {
+		previous := list.Uncopied.GetAvailability(c.Now(), state.GetLastOrder())
+		held := video.HeldAvailability{Availability: previous.Intersect(entry.Availability), ExpiresAt: entry.ExpiresAt}
+		list.Uncopied = video.UncopiedAvailability{Held: held, DeletionOrder: state.GetLastOrder()}
+		return !held.Availability.Equal(previous), ""
+	})
+}
+
 func checkTrashEntries(id string, entries []*video.Record, expected []video.Version) error {
 	isListed, isExpected := map[video.Version]bool{}, map[video.Version]bool{}
 	for _, entry := range entries {

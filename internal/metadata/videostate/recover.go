@@ -70,6 +70,10 @@ func (a ReplaceTrashEntry) apply(t *transition) error {
 	t.replaceRetained(a.Entry, &demoted)
 	t.replaceRetained(a.Successor, &promoted)
 	t.Markers, t.Homes = []video.Marker{NewRecordMarker(&promoted), NewRecordMarker(&demoted)}, promoted.Homes[:]
-	t.logChange(OperationDelete, &promoted)
+	if t.Current == nil {
+		t.logChange(OperationDelete, &promoted)
+	} else { // The ID's present video is not deleted.
+		t.logChange(OperationErase, &demoted)
+	}
 	return nil
 }

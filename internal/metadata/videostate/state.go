@@ -20,7 +20,7 @@ type State struct {
 	schema.Deletions
 	// Held is that of the deny list. Only GetAvailability reads it, and no command changes it.
 	Held video.HeldAvailability
-	// Uncopied is that of the deny list too, but is set only for a new version.
+	// Uncopied is that of the deny list too.
 	Uncopied video.UncopiedAvailability
 }
 
