@@ -39,7 +39,8 @@ def run_schedule(sites: Sites) -> None:
         source.require_api("DELETE", "/v1/videos/" + video_id)
     run_restore()
     for video_id in ids[:2]:
-        target.require_api("POST", f"/v1/videos/{video_id}/undelete")
+        status = target.call_api("POST", f"/v1/videos/{video_id}/undelete").status
+        assert status == 200 or status == 404 and video_id == "purged-current", f"the undelete of {video_id} got {status}"  # That has no other version.
     for video_id in ids:
         response = target.fetch_path(links[video_id])
         check_condition(response.body != first, f"{video_id}: the link of the first version got {response.status}, expected a refusal")
