@@ -27,7 +27,7 @@ type catalogSalvageCommand struct {
 	catalogFlags `embed:""`
 	Apply        bool     `env:"-" help:"Apply the selected writes instead of listing them. It needs --all, --takedowns or arguments."`
 	All          bool     `env:"-" help:"Select every write."`
-	Takedowns    bool     `env:"-" help:"Select every write but uploads, rollbacks and undeletes."`
+	Takedowns    bool     `env:"-" help:"Select every write but uploads, rollbacks, undeletes and changes of the site's role."`
 	JSON         bool     `help:"Print one JSON object for each write."`
 	Names        []string `arg:"" optional:"" name:"id-or-version" help:"Select the writes of these video IDs or versions."`
 }
@@ -123,6 +123,8 @@ func describeWrite(write *recovery.LostWrite) string {
 		return fmt.Sprintf("hides %.200q", write.Patterns)
 	case write.Kind == recovery.WriteRestriction:
 		return fmt.Sprintf("leaves %.200q public", write.Patterns)
+	case write.Kind == recovery.WriteRollback && !write.IsCurrent:
+		return writtenAt + ", becomes the last replaced version"
 	case write.Kind != recovery.WriteUpload:
 		return writtenAt
 	}

@@ -26,6 +26,7 @@ func (g *gateway) newStagingStore(ctx context.Context, barrier *s3api.Barrier) *
 	})
 	g.handleSettleRequests(store)
 	control.ReplayPacks.Handle(g.node.Mux, store.ReplayPacks)
+	control.ListDeletedEntries.Handle(g.node.Mux, store.ListDeletedEntries)
 	return store
 }
 

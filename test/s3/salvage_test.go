@@ -4,8 +4,10 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -84,7 +86,15 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 		}
 	}
 	putKeys("before", "vod/earlier/kept.ts", "vod/earlier/replaced.ts", "vod/earlier/deleted.ts")
+	h.putObjects(t, buildPackage("vod/undeleted/", 2))
+	h.commitPrefix(t, "vod/undeleted/")
+	h.removeObject(t, "vod/undeleted/master.m3u8")
+	maps.Copy(expected, buildPackage("vod/undeleted/", 2))
+	delete(expected, "vod/undeleted/master.m3u8")
 	listObjects(t, h.endpoints[0], "")
+	multipart := minio.Core{Client: h.endpoints[0]}
+	var uploadID string
+	var part minio.ObjectPart
 	recovered := maps.Clone(expected)
 	lost := h.loseWrites(t, func() {
 		// These read no stored pack: the gateway has the logs in its memory.
@@ -102,6 +112,17 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 		h.putObjects(t, committed)
 		h.commitPrefix(t, "vod/committed/")
 		maps.Copy(expected, committed)
+		for _, prefix := range []string{"vod/recommitted/", "vod/deleted/"} {
+			h.putObjects(t, buildPackage(prefix, 2))
+			h.commitPrefix(t, prefix)
+			maps.Copy(expected, buildPackage(prefix, 2))
+		}
+		_, err = h.api.UndeleteVideo(t.Context(), "undeleted", "")
+		require.NoError(t, err)
+		uploadID, err = multipart.NewMultipartUpload(t.Context(), bucket, "vod/parts/1.ts", minio.PutObjectOptions{})
+		require.NoError(t, err)
+		part, err = multipart.PutObjectPart(t.Context(), bucket, "vod/parts/1.ts", uploadID, 1, strings.NewReader("part"), 4, minio.PutObjectPartOptions{})
+		require.NoError(t, err)
 	})
 	requireObjects(t, h.endpoints[0], "", recovered)
 	hasLostBucket, err := h.endpoints[0].BucketExists(t.Context(), "added")
@@ -112,6 +133,12 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 		h.removeObject(t, key)
 		delete(expected, key)
 	}
+	for _, id := range []string{"undeleted", "recommitted", "deleted"} {
+		h.removeObject(t, "vod/"+id+"/master.m3u8")
+	}
+	delete(expected, "vod/deleted/master.m3u8")
+	h.putObjects(t, buildPackage("vod/recommitted/", 2))
+	h.commitPrefix(t, "vod/recommitted/")
 	rewritten := buildPackage("vod/rewritten/", 2)
 	h.putObjects(t, rewritten)
 	maps.Copy(expected, rewritten)
@@ -120,13 +147,21 @@ func TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince(t *testing.T) {
 	listObjects(t, h.endpoints[1], "") // The gateway caches the logs.
 	h.startNodes(t, lost)
 	h.waitForStorageNodes(t, api.NodeRetired, lost)
+	h.RequireCatalogCommand(t, "salvage", "--apply", "deleted")
+	h.requireNoVideo(t, "deleted")
 	h.RequireCatalogCommand(t, "salvage", "--apply", "--all")
 	require.Contains(t, h.RequireCatalogCommand(t, "salvage"), "lacks 0 writes")
 	h.requireNoVideo(t, "removed")
-	versions, err := h.api.ListVersions(t.Context(), "reused")
-	require.NoError(t, err)
-	require.Len(t, versions.Versions, 1, "the deleted version is retained")
+	for _, id := range []string{"reused", "recommitted"} {
+		versions, err := h.api.ListVersions(t.Context(), id)
+		require.NoError(t, err)
+		require.Len(t, versions.Versions, 1, "the deleted version of %s is retained", id)
+	}
 	h.requireNoVideo(t, "rewritten")
+	h.requireNoVideo(t, "undeleted")
+	_, err = multipart.CompleteMultipartUpload(t.Context(), bucket, "vod/parts/1.ts", uploadID, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	expected["vod/parts/1.ts"] = []byte("part")
 	for _, endpoint := range h.endpoints {
 		requireObjects(t, endpoint, "", expected)
 		exists, err := endpoint.BucketExists(t.Context(), "added")

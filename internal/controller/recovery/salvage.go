@@ -3,8 +3,10 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sort"
@@ -32,6 +34,9 @@ const (
 	WriteRollback     WriteKind = "rollback"
 	WriteUpload       WriteKind = "upload"
 	WritePurge        WriteKind = "purge"
+	// WritePromotion and WriteDemotion change the role of the site. Only an operator can repeat them, who knows the role of the other site.
+	WritePromotion WriteKind = "promotion"
+	WriteDemotion  WriteKind = "demotion"
 )
 
 // LostWrite is in the markers of retired nodes, but not in the catalog. The client may or may not have received its acknowledgement.
@@ -41,7 +46,8 @@ type LostWrite struct {
 	video.Reference
 	// WrittenAt is zero for a hide or a restriction.
 	WrittenAt time.Time
-	// IsCurrent means that the version becomes the current one, or that the write removes the current one.
+	// IsCurrent means that the version becomes the current one, or that the write removes the current one. Any other rollback
+	// makes its version the last replaced one.
 	IsCurrent bool
 	// IsTrashed means that a delete has followed an upload.
 	IsTrashed bool
@@ -61,7 +67,7 @@ type LostWrite struct {
 
 // IsTakedown reports whether the write removes content.
 func (w *LostWrite) IsTakedown() bool {
-	return w.Kind != WriteUpload && w.Kind != WriteRollback && w.Kind != WriteUndelete
+	return !slices.Contains([]WriteKind{WriteUpload, WriteRollback, WriteUndelete, WritePromotion, WriteDemotion}, w.Kind)
 }
 
 // Salvage compares the markers of the retired nodes that have returned with the catalog.
@@ -78,6 +84,10 @@ type Salvage struct {
 	// evidence and histories have only the videos that may have Writes.
 	evidence  evidenceSet
 	histories map[string]commitHistory
+	// isUndeletedLater has the videos that a client has undeleted since the rebuild, if they have a lost delete.
+	isUndeletedLater map[string]bool
+	// deletedKeysErr means that an S3 delete may have superseded any write that publishes a video.
+	deletedKeysErr error
 }
 
 // ListLostWrites reads the retired nodes that are registered, and those that the last rebuild could read only in part and that were declared lost.
@@ -152,6 +162,25 @@ func (s *Salvage) listWrites(ctx context.Context, ids []string) (writes []LostWr
 	if err != nil {
 		return nil, err
 	}
+	for _, state := range states {
+		if err := s.findLaterUndelete(ctx, state); err != nil {
+			return nil, err
+		}
+	}
+	if writes, err = s.listWritesOfStates(ctx, states); err != nil {
+		return nil, err
+	}
+	entries, err := s.listDeletedEntries(ctx, writes)
+	if s.deletedKeysErr = err; len(entries) == 0 {
+		return writes, nil
+	}
+	for _, state := range states {
+		s.addEntryDelete(ctx, state, s.evidence[state.ID], entries)
+	}
+	return s.listWritesOfStates(ctx, states)
+}
+
+func (s *Salvage) listWritesOfStates(ctx context.Context, states []*catalog.VideoState) (writes []LostWrite, err error) {
 	var uploads []video.Reference
 	for _, state := range states {
 		for _, write := range s.listVideoWrites(ctx, state, s.evidence[state.ID]) {
@@ -175,8 +204,13 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 	state.Takedown = nil // The last rebuild has applied it.
 	if video.IsStagingID(state.ID) {
 		return s.listPackWrites(planner, state, evidence)
+	} else if evidence.denyList != nil && evidence.denyList.Site != nil {
+		return listLostRoleChanges(state, evidence.denyList)
 	}
 	lost := newLostHistory(state, evidence, s.histories[state.ID], s.catalog.Now())
+	if s.isUndeletedLater[state.ID] {
+		lost.applyLaterUndelete(evidence)
+	}
 	versions, newest := planner.mergeVersions(lost.getStateWithoutRestrictions(), evidence)
 	slices.SortFunc(versions, func(a, b *mergedVersion) int { return cmp.Compare(b.order, a.order) })
 	current := state.GetCurrent()
@@ -228,9 +262,23 @@ func (s *Salvage) listVideoWrites(ctx context.Context, state *catalog.VideoState
 		writes = slices.DeleteFunc(writes, func(write LostWrite) bool { return write.Kind == WritePurge || write.Kind == WriteRollback })
 	} else {
 		writes = append(writes, lost.listWrites(hasTrashedUpload)...)
+		writes = append(writes, lost.listSupersededRollbacks(versions, newest)...)
 	}
 	slices.SortStableFunc(writes, func(a, b LostWrite) int { return a.getRank() - b.getRank() })
 	return delayDelete(writes, current)
+}
+
+// listLostRoleChanges takes the state of the ID that stores the site's role. Any change of the role since the rebuild supersedes marked.
+func listLostRoleChanges(state *catalog.VideoState, marked *video.DenyList) []LostWrite {
+	isStandby := state.DenyList != nil && state.DenyList.Site != nil && state.DenyList.Site.IsStandby
+	if video.SelectLaterDenyList(state.DenyList, marked) != marked || marked.Site.IsStandby == isStandby {
+		return nil
+	}
+	write := LostWrite{Kind: WriteDemotion, Reference: video.Reference{ID: state.ID}, WrittenAt: schema.DecodeTime(marked.ChangeOrder)}
+	if isStandby {
+		write.Kind = WritePromotion
+	}
+	return []LostWrite{write}
 }
 
 // delayDelete moves a delete behind the upload that has followed it, if current has changed since. The delete would get the order of that change, and cover the upload.
@@ -251,6 +299,8 @@ func (w *LostWrite) getRank() int {
 		return -1
 	} else if w.Kind == WritePurge && !w.IsCurrent && w.record.Deletion.IsZero() {
 		return 0
+	} else if w.Kind == WriteRollback && !w.IsCurrent { // It needs the order of the upload that has superseded it.
+		return math.MaxInt8
 	}
 	return 1 + slices.Index([]WriteKind{WriteDelete, WriteAvailability, WriteUndelete, WriteRollback, WriteUpload, WritePurge}, w.Kind)
 }
@@ -280,6 +330,9 @@ func (s *Salvage) ApplyWrites(ctx context.Context, id string, isSelected func(*L
 	}
 	for {
 		state, err := s.catalog.GetVideoState(ctx, id)
+		if err == nil {
+			err = s.findLaterUndelete(ctx, state)
+		}
 		if err != nil {
 			return applied, err
 		}
@@ -310,7 +363,14 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 	if current := state.GetCurrent(); current != nil {
 		isUnchanged.IfMatch = current.GetPublicVersion().FormatEntityTag()
 	}
+	if s.deletedKeysErr != nil && (write.Kind == WriteUpload || write.Kind == WriteUndelete) {
+		return s.deletedKeysErr
+	}
 	switch write.Kind {
+	case WritePromotion:
+		return errors.New("run vodstore site promote, unless the other site is to stay the primary")
+	case WriteDemotion:
+		return errors.New("run vodstore site demote, unless this site is to stay the primary")
 	case WriteHide:
 		return s.catalog.HideDuringRebuild(ctx, write.ID, write.Patterns)
 	case WriteRestriction:
@@ -328,6 +388,9 @@ func (s *Salvage) applyWrite(ctx context.Context, write *LostWrite, state *catal
 			err = s.recordOwnCommit(ctx, state)
 		}
 	case WriteRollback:
+		if !write.IsCurrent {
+			return s.catalog.ReorderReplacedVersion(ctx, write.Reference, schema.EncodeTime(write.WrittenAt))
+		}
 		_, _, err = s.catalog.RollBack(ctx, write.Reference, isUnchanged, s.catalog.GetRecoveredRetention())
 	case WritePurge:
 		return s.purgeVersion(ctx, write)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,8 +63,8 @@ func (s *Salvage) applyPackWrites(ctx context.Context, id string, isSelected fun
 	}
 	if len(applied) == 0 {
 		return nil, failures
-	} else if err := s.replayPacks(ctx, request); err != nil {
-		return nil, errors.Join(failures, err)
+	} else if _, err := callGateway(ctx, s, control.ReplayPacks, request); err != nil {
+		return nil, errors.Join(failures, errors.New("no gateway has replayed the S3 writes"), err)
 	}
 	for _, write := range applied {
 		if write.Kind == WriteUpload {
@@ -73,8 +74,8 @@ func (s *Salvage) applyPackWrites(ctx context.Context, id string, isSelected fun
 	return applied, failures
 }
 
-// replayPacks tries the gateways in turn.
-func (s *Salvage) replayPacks(ctx context.Context, request *control.LostPacks) error {
+// callGateway tries the gateways in turn.
+func callGateway[Response any](ctx context.Context, s *Salvage, procedure control.Procedure[control.LostPacks, Response], request *control.LostPacks) (*Response, error) {
 	const timeoutPerPack = time.Minute
 	nodes, failures := s.catalog.ListNodes(ctx)
 	for _, node := range nodes {
@@ -82,11 +83,67 @@ func (s *Salvage) replayPacks(ctx context.Context, request *control.LostPacks) e
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, timeoutPerPack*time.Duration(1+len(request.Records)))
-		_, err := control.ReplayPacks.Call(callContext, s.client, node.Address, request)
+		response, err := procedure.Call(callContext, s.client, node.Address, request)
 		if cancel(); err == nil {
-			return nil
+			return response, nil
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", node.Name, err))
 	}
-	return errors.Join(errors.New("no gateway has replayed the S3 writes"), failures)
+	return nil, cmp.Or(failures, errors.New("no gateway is registered"))
+}
+
+// listDeletedEntries reads the logs that have lost packs, and those of the videos with a lost undelete. The catalog
+// has no record of the S3 delete of a package that it lacks, because only the package's commit tells which key is its entry.
+func (s *Salvage) listDeletedEntries(ctx context.Context, writes []LostWrite) (entries map[video.Version][]control.DeletedEntry, err error) {
+	logs, err := s.catalog.ListStagingIDs(ctx, "", video.StagingPrefix, 1)
+	if err != nil || len(logs) == 0 || !slices.ContainsFunc(writes, func(write LostWrite) bool { return !write.IsTakedown() && !video.IsStagingID(write.ID) }) {
+		return nil, err
+	}
+	requests := map[string]*control.LostPacks{}
+	for _, write := range writes {
+		if !video.IsStagingID(write.ID) && write.Kind != WriteUndelete {
+			continue
+		} else if requests[write.ID] == nil {
+			requests[write.ID] = &control.LostPacks{ID: write.ID}
+		}
+		if request := requests[write.ID]; write.Kind == WriteDelete {
+			request.ErasureOrder = write.erasureOrder
+		} else if write.FragmentCount >= video.DataFragments {
+			request.Records = append(request.Records, catalog.NewRecordMarker(write.record))
+		}
+	}
+	for _, request := range requests {
+		response, err := callGateway(ctx, s, control.ListDeletedEntries, request)
+		if err != nil {
+			return nil, fmt.Errorf("read the S3 keys that clients have deleted since the rebuild: %w", err)
+		}
+		for _, entry := range response.Entries {
+			setEntry(&entries, entry.Version, append(entries[entry.Version], entry))
+		}
+	}
+	return entries, nil
+}
+
+// addEntryDelete adds to evidence the delete that an S3 client would have made, had the catalog had the lost write that made a package current.
+func (s *Salvage) addEntryDelete(ctx context.Context, state *catalog.VideoState, evidence *videoEvidence, entries map[video.Version][]control.DeletedEntry) {
+	lost := newLostHistory(state, evidence, s.histories[state.ID], s.catalog.Now())
+	versions, _ := s.pass.newReadOnlyPlanner(ctx, s.catalog.Now()).mergeVersions(lost.getStateWithoutRestrictions(), evidence)
+	for _, merged := range versions {
+		isLost := merged.stored == nil || video.IsLaterCommit(merged.commitOrder, merged.stored.GetCommitOrder())
+		for _, entry := range entries[merged.version] {
+			order := uint64(entry.Position)
+			isReplaced := slices.ContainsFunc(versions, func(other *mergedVersion) bool { return merged.order < other.order && other.order < order })
+			if !isLost || isReplaced || merged.record == nil || merged.order <= lost.lastDeleteOrder || order < merged.order {
+				continue
+			}
+			trashed := *merged.record
+			trashed.Generation, trashed.ExpiresAt = order, s.catalog.Now().Add(s.catalog.GetRecoveredRetention())
+			objectDelete := video.ObjectDelete{Key: entry.Key, PreviousOrder: lost.lastDeleteOrder, LogPosition: entry.Position}
+			trashed.Deletion = video.Deletion{DeletedAt: schema.DecodeTime(order), Actor: video.Actor{ObjectDelete: objectDelete}}
+			if evidence.trashOrder = trashed.GetMaxPlacementOrder(); merged.stored == nil { // The package's other keys stay readable.
+				merged.record = &trashed
+			}
+			return
+		}
+	}
 }

@@ -2,11 +2,13 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
@@ -110,6 +112,8 @@ type lostHistory struct {
 	marked videostate.Restrictions
 	// lastDeleteOrder is the highest of both histories.
 	lastDeleteOrder uint64
+	// isDeleteUndone means that a client's undelete has followed the marked delete. The salvage still records that delete, because a rebuild drops the change log.
+	isDeleteUndone bool
 }
 
 func newLostHistory(state *catalog.VideoState, evidence *videoEvidence, commits commitHistory, now time.Time) *lostHistory {
@@ -161,6 +165,72 @@ func (h *lostHistory) getStateWithoutRestrictions() *catalog.VideoState {
 	return &state
 }
 
+// findLaterUndelete updates isUndeletedLater. Without an entry in the change log, the undelete may have preceded the lost delete, which then applies.
+func (s *Salvage) findLaterUndelete(ctx context.Context, state *catalog.VideoState) error {
+	if s.isUndeletedLater[state.ID] || s.evidence[state.ID].trashOrder <= state.GetLastOrder() || state.GetRestrictions(s.catalog.Now()).Undeleted == nil {
+		return nil
+	}
+	const pageSize = 1000
+	filter := changelog.Filter{ID: state.ID, Operations: []videostate.Operation{videostate.OperationUndelete}, Since: s.rebuiltAt}
+	for page := (changelog.Page{HasMore: !s.rebuiltAt.IsZero()}); page.HasMore; {
+		var err error
+		if page, err = s.catalog.ListChanges(ctx, page.Cursor, filter, pageSize); err != nil {
+			return err
+		}
+		for _, change := range page.Changes {
+			if change.Actor != (video.Actor{}) && uint64(change.UnixMicro)*1000 > s.evidence[state.ID].trashOrder { // A salvage has no actor.
+				setEntry(&s.isUndeletedLater, state.ID, true)
+			}
+		}
+	}
+	return nil
+}
+
+// applyLaterUndelete excludes the current video from the lost delete, unless the lost history has destroyed its current version.
+func (h *lostHistory) applyLaterUndelete(evidence *videoEvidence) {
+	current := h.state.GetCurrent()
+	if current == nil || h.marked.Deletions.ErasureOrder > h.state.ErasureOrder || evidence.versions[current.Version] != nil && evidence.versions[current.Version].isDeleted() {
+		return
+	}
+	if undeleted := h.state.GetRestrictions(h.now).Undeleted; undeleted != nil {
+		h.marked.Undeleted, h.isDeleteUndone = undeleted, true
+	}
+}
+
+// listSupersededRollbacks returns the write of the version that newest has replaced in the lost history, if the catalog takes another for that.
+func (h *lostHistory) listSupersededRollbacks(versions []*mergedVersion, newest *mergedVersion) []LostWrite {
+	if newest == nil || newest.isRemoved || newest.commitOrder == 0 || newest.stored != nil && !newest.stored.ExpiresAt.IsZero() {
+		return nil
+	}
+	replaced := slices.DeleteFunc(slices.Clone(versions), func(other *mergedVersion) bool {
+		return other == newest || other.isRemoved || other.isTrashed || other.stored == nil && !other.isLostUpload()
+	})
+	if len(replaced) == 0 {
+		return nil
+	}
+	last, isMisordered := slices.MaxFunc(replaced, func(a, b *mergedVersion) int { return cmp.Compare(a.commitOrder, b.commitOrder) }), false
+	if last.stored == nil || last.commitOrder > newest.commitOrder {
+		return nil
+	}
+	for _, other := range h.state.Versions {
+		if other.Version == last.version || !slices.ContainsFunc(replaced, func(merged *mergedVersion) bool { return merged.version == other.Version }) {
+			continue
+		} else if !video.IsLaterCommit(last.commitOrder, h.commits.findPromotionOrder(&other.Record)) {
+			return nil
+		}
+		isMisordered = isMisordered || other.GetCommitOrder() > h.getStoredOrder(last.version)
+	}
+	if !isMisordered {
+		return nil
+	}
+	return []LostWrite{{Kind: WriteRollback, Reference: last.stored.Reference(), WrittenAt: schema.DecodeTime(last.commitOrder)}}
+}
+
+// getStoredOrder returns the commit order of a version that the catalog has, with the changes of its availability.
+func (h *lostHistory) getStoredOrder(version video.Version) uint64 {
+	return h.state.Versions[slices.IndexFunc(h.state.Versions, func(stored *catalog.VersionState) bool { return stored.Version == version })].GetCommitOrder()
+}
+
 // isDeleted reports whether the last delete of either history covers record.
 func (h *lostHistory) isDeleted(record *video.Record) bool {
 	both := videostate.Restrictions{Deletions: h.marked.Deletions.Merge(h.state.Deletions), Undeleted: cmp.Or(h.marked.Undeleted, h.state.GetRestrictions(h.now).Undeleted)}
@@ -180,7 +250,7 @@ func (h *lostHistory) listWrites(hasTrashedUpload bool) (writes []LostWrite) {
 		}
 	}
 	current, write := h.state.GetCurrent(), LostWrite{Reference: video.Reference{ID: h.state.ID}}
-	if order := h.marked.Deletions.GetLastOrder(); order > h.state.GetLastOrder() && (hasTrashedUpload || h.coversCurrentVideo()) {
+	if order := h.marked.Deletions.GetLastOrder(); order > h.state.GetLastOrder() && (hasTrashedUpload || h.isDeleteUndone || h.coversCurrentVideo()) {
 		deletion := write
 		deletion.Kind, deletion.WrittenAt, deletion.restrictions = WriteDelete, schema.DecodeTime(order), h.marked
 		if deletion.IsCurrent = current != nil && h.marked.IsDeleted(&current.Record); deletion.IsCurrent {

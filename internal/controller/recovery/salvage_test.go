@@ -232,7 +232,7 @@ func (f *fixture) trashVideo(id string) {
 }
 
 func (f *fixture) undeleteVideo(id string) *video.Record {
-	restored, err := f.catalog.UndeleteVideo(f.Context(), id, nil)
+	restored, err := f.catalog.UndeleteVideo(catalog.WithActor(f.Context(), video.Actor{TokenName: "client"}), id, nil)
 	require.NoError(f, err)
 	return &restored.Record
 }
@@ -255,6 +255,8 @@ type salvageCase struct {
 	// expected is the current version by the number of its upload, or "trash" and the one that an undelete restores.
 	expected                    string
 	isWithdrawn, revokesOldLink bool
+	// replaced, unless empty, has the numbers of the replaced versions, the last one first.
+	replaced string
 }
 
 var salvageCases = []salvageCase{
@@ -298,6 +300,17 @@ var salvageCases = []salvageCase{
 	{before: "trash", lost: "undelete rollback", expected: "1"},
 	{before: "trash", lost: "undelete trash", expected: "trash 2"},
 	{before: "trash", lost: "undelete", later: "upload", expected: "3", revokesOldLink: true},
+	{before: "trash", lost: "undelete trash", later: "undelete", expected: "2", replaced: "[1]"},
+	{before: "trash", lost: "undelete trash", later: "undelete rollback", expected: "1", replaced: "[2]"},
+	{before: "trash", lost: "undelete withdraw trash", later: "undelete", expected: "2", isWithdrawn: true},
+	{before: "trash", lost: "upload upload trash", later: "undelete", expected: "2", replaced: "[1]"},
+	{before: "trash undelete", lost: "trash", later: "rollback", expected: "trash 1"},
+	{lost: "rollback upload", expected: "3", replaced: "[1 2]"},
+	{lost: "rollback upload", later: "period", expected: "3", replaced: "[1 2]"},
+	{lost: "upload upload", later: "period", expected: "4", replaced: "[3 2 1]"},
+	{lost: "upload rollback upload", expected: "4", replaced: "[1 3 2]"},
+	{lost: "rollback upload", later: "upload", expected: "4"},
+	{before: "trash", lost: "undelete rollback upload", expected: "3", replaced: "[1 2]"},
 }
 
 // runWrites appends the versions that it uploads to records.
@@ -339,6 +352,15 @@ func (f *fixture) checkSalvageCase(id string, test salvageCase, records []*video
 	require.NoError(f, err)
 	number := 1 + slices.IndexFunc(records, func(record *video.Record) bool { return record.Version == current.Version })
 	assert.Equal(f, []any{test.expected, test.isWithdrawn}, []any{fmt.Sprint(description, number), current.Availability.IsWithdrawn}, "%+v", test)
+	if test.replaced != "" {
+		_, retained, err := f.catalog.ListVersions(f.Context(), id)
+		require.NoError(f, err)
+		var numbers []int
+		for _, replaced := range retained {
+			numbers = append(numbers, 1+slices.IndexFunc(records, func(record *video.Record) bool { return record.Version == replaced.Version }))
+		}
+		assert.Equal(f, test.replaced, fmt.Sprint(numbers), "%+v", test)
+	}
 	if test.revokesOldLink {
 		_, err := f.catalog.GetVideoSince(f.Context(), id, records[1].CreatedAt)
 		assert.ErrorIs(f, err, kv.ErrNotFound, "%+v", test)
@@ -394,6 +416,35 @@ func TestLostUploadOutlastsItsDeleteAndALaterPeriod(t *testing.T) {
 				}
 				f.salvageAll()
 				f.checkSalvageCase("video", salvageCase{expected: "3", revokesOldLink: true}, records)
+			})
+		})
+	}
+}
+
+func TestSalvageListsALostChangeOfTheRole(t *testing.T) {
+	t.Parallel()
+	for expected, isStandby := range map[WriteKind]bool{WriteDemotion: true, WritePromotion: false} {
+		t.Run(string(expected), func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				setRole := func(isStandby bool) {
+					_, err := f.catalog.EditSite(f.Context(), func(state *catalog.SiteState) error {
+						state.IsStandby = isStandby
+						return nil
+					})
+					require.NoError(f, err)
+				}
+				f.publishMarkers()
+				setRole(!isStandby)
+				f.loseWrites(func() { setRole(isStandby) })
+				salvage, _ := f.listLostWrites()
+				require.Len(f, salvage.Writes, 1)
+				require.Equal(f, expected, salvage.Writes[0].Kind)
+				_, err := salvage.ApplyWrites(f.Context(), salvage.Writes[0].ID, func(*LostWrite) bool { return true })
+				require.ErrorContains(f, err, "run vodstore site")
+				setRole(isStandby)
+				setRole(!isStandby)
+				_, listed := f.listLostWrites()
+				require.Empty(f, listed, "after a later change of the role")
 			})
 		})
 	}

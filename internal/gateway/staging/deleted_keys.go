@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // The deletion of an absent key changes nothing, and a commit or an erasure of the log drops any other. While a salvage
@@ -44,6 +46,50 @@ func (s *Store) mayReplayPacks() bool {
 		}
 	}
 	return false
+}
+
+// ListDeletedEntries implements control.ListDeletedEntries.
+func (s *Store) ListDeletedEntries(ctx context.Context, request *control.LostPacks) (*control.DeletedEntries, error) {
+	directories, err := s.listRequestedDirectories(ctx, request.ID)
+	if err != nil {
+		return nil, err
+	}
+	result := &control.DeletedEntries{}
+	for _, d := range directories {
+		current, err := readView(ctx, s, d, (*view).clone)
+		if err != nil {
+			return nil, err
+		} else if len(current.DeletedKeys) == 0 || d.isSingleFile() { // The catalog has the delete of a single file.
+			continue
+		}
+		lost, err := s.readLostLog(ctx, d, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, candidate := range slices.Concat(current.Snapshots, lost.computeState(current).Snapshots) {
+			for _, key := range candidate.EntryKeys {
+				if current.isDeletedAfter(key, candidate.Position) {
+					result.Entries = append(result.Entries, control.DeletedEntry{Version: candidate.Version, Key: key, Position: int64(current.DeletedKeys[hashKey(key)])})
+				}
+			}
+		}
+	}
+	return result, nil
+}
+
+// listRequestedDirectories takes the ID of a video or of a log. It omits a log whose bucket is lost too, because no client has reached it.
+func (s *Store) listRequestedDirectories(ctx context.Context, id string) ([]directory, error) {
+	if !video.IsStagingID(id) {
+		return s.listVideoDirectories(ctx, id)
+	}
+	buckets, err := s.ListBuckets(ctx)
+	name, root := parseLogID(id)
+	for _, bucket := range buckets {
+		if d := findDirectory(&bucket, root); bucket.Name == name && d.root == root && d.videoID != "" {
+			return []directory{d}, err
+		}
+	}
+	return nil, err
 }
 
 // listDeletedKeys returns the objects of a lost commit whose keys have been deleted since.

@@ -12,31 +12,40 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// findOwner returns the directory other than d whose log has the snapshot of a version of d's video, or nil.
-// Each rule of each bucket maps one directory to a video ID.
-func (s *Store) findOwner(ctx context.Context, d directory, version video.Version) (*directory, error) {
+// listVideoDirectories returns those that can commit a video. Each rule of each bucket maps one directory to a video ID.
+func (s *Store) listVideoDirectories(ctx context.Context, videoID string) (directories []directory, err error) {
 	buckets, err := s.ListBuckets(ctx)
+	for _, bucket := range buckets {
+		for _, rule := range bucket.GetRules() {
+			if d := findDirectory(&bucket, strings.Replace(rule, idPlaceholder, videoID, 1)); d.videoID == videoID {
+				directories = append(directories, d)
+			}
+		}
+	}
+	return directories, err
+}
+
+// findOwner returns the directory other than d whose log has the snapshot of a version of d's video, or nil.
+func (s *Store) findOwner(ctx context.Context, d directory, version video.Version) (*directory, error) {
+	directories, err := s.listVideoDirectories(ctx, d.videoID)
 	if err != nil {
 		return nil, err
 	}
 	var owner atomic.Pointer[directory]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for _, bucket := range buckets {
-		for _, rule := range bucket.GetRules() {
-			other := findDirectory(&bucket, strings.Replace(rule, idPlaceholder, d.videoID, 1))
-			if other.videoID != d.videoID || other == d {
-				continue
-			}
-			group.Go(func() error {
-				return s.readLog(ctx, other.getLogID(), func(current *state) error {
-					if current.findSnapshot(version) >= 0 {
-						owner.Store(&other)
-					}
-					return nil
-				})
-			})
+	for _, other := range directories {
+		if other == d {
+			continue
 		}
+		group.Go(func() error {
+			return s.readLog(ctx, other.getLogID(), func(current *state) error {
+				if current.findSnapshot(version) >= 0 {
+					owner.Store(&other)
+				}
+				return nil
+			})
+		})
 	}
 	err = group.Wait()
 	return owner.Load(), err

@@ -109,8 +109,12 @@ func (l *lostLog) setPacks(packs []*pack) {
 
 // canReplay reports whether the bytes of object are in a lost pack or an upload of v, or there are none. Its own pack may have been purged.
 func (l *lostLog) canReplay(v *view, object *Object) bool {
-	isLost := func(source extent) bool { return l.records[source.Version] != nil }
-	return len(object.Extents) == 0 || slices.ContainsFunc(object.Extents, isLost) || v.Uploads[object.UploadID] != nil
+	return l.hasBytes(object) || v.Uploads[object.UploadID] != nil
+}
+
+// hasBytes reports whether object is empty, or has bytes in a lost pack.
+func (l *lostLog) hasBytes(object *Object) bool {
+	return len(object.Extents) == 0 || slices.ContainsFunc(object.Extents, func(source extent) bool { return l.records[source.Version] != nil })
 }
 
 // computeState applies the lost packs to what remains of their predecessors in current.
@@ -161,6 +165,25 @@ func (l *lostLog) listOperations(v *view) (operations []operation) {
 	for key, failed := range lost.LostWrites {
 		if known := v.LostWrites[key]; (known == nil || known.ArrivedAt < failed.ArrivedAt) && failed.Position > max(v.committed.Position, v.DiscardedAt) {
 			operations = append(operations, operation{Kind: recordLostWrite, Object: failed})
+		}
+	}
+	return append(operations, l.listUploadOperations(v, lost)...)
+}
+
+// listUploadOperations returns the unfinished multipart uploads of lost, and their parts, that v lacks and no client has superseded.
+func (l *lostLog) listUploadOperations(v *view, lost *state) (operations []operation) {
+	for id, upload := range lost.Uploads {
+		if _, isCompleted := v.CompletedUploads[id]; v.Uploads[id] == nil {
+			// A client may have ended an upload that began before the loss.
+			if !isCompleted && upload.Position >= l.first && upload.Position > v.DiscardedAt {
+				operations = append(operations, operation{Kind: beginUpload, Object: upload})
+			}
+			continue
+		}
+		for number, part := range lost.Parts[id] {
+			if stored := v.Parts[id][number]; (stored == nil || stored.Position < part.Position) && l.hasBytes(part) {
+				operations = append(operations, operation{Kind: putPart, Object: part})
+			}
 		}
 	}
 	return operations

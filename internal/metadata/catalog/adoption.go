@@ -85,6 +85,20 @@ func (c *Catalog) ReplaceTrashEntry(ctx context.Context, id string, action video
 	})
 }
 
+// ReorderReplacedVersion applies videostate.ReorderReplaced.
+func (c *Catalog) ReorderReplacedVersion(ctx context.Context, reference video.Reference, order uint64) error {
+	return c.runConfirmed(ctx, reference.ID, func(ctx context.Context) error {
+		return c.getShard(reference.ID).update(ctx, func(ctx context.Context) (*change, error) {
+			state, err := c.getShard(reference.ID).readAllVersions(ctx, reference.ID)
+			if err != nil {
+				return nil, err
+			}
+			next, err := state.prepareCommand(c.newCommand(ctx, videostate.ReorderReplaced{Version: reference.Version, Order: order}, video.Precondition{}))
+			return next.change, err
+		})
+	})
+}
+
 // recordUnknownVersion gives the version no public files, because a client may have hidden them since its upload.
 func (c *Catalog) recordUnknownVersion(ctx context.Context, adopted video.Record, mayBeCurrent bool) error {
 	// The operator may remove a drained home at any time, and a drain may end during the adoption.

@@ -19,7 +19,7 @@ func (a Recover) apply(t *transition) error {
 	}
 	// The current video has followed the last delete, unless it was undeleted or an earlier release has created it.
 	hasLaterVideo := t.Current != nil && schema.EncodeTime(t.Current.FirstCreatedAt) > max(t.GetLastOrder(), a.Record.GetMaxPlacementOrder())
-	if a.Record.GetCommitOrder() <= t.GetLastOrder() && (t.Current == nil || hasLaterVideo) {
+	if a.Record.GetCommitOrder() <= t.GetLastOrder() && (t.Current == nil || hasLaterVideo || a.isOfOtherDeletedVideo(t)) {
 		a.addToTrash(t)
 		return nil
 	}
@@ -27,6 +27,13 @@ func (a Recover) apply(t *transition) error {
 		a.Record.Availability.IsWithdrawn = t.Current.Availability.IsWithdrawn
 	}
 	return a.Adopt.apply(t)
+}
+
+// isOfOtherDeletedVideo reports whether the version was deleted with another video than the current one, which an undelete has restored.
+func (a Recover) isOfOtherDeletedVideo(t *transition) bool {
+	isOfSameVideo := func(record *video.Record) bool { return record.FirstCreatedAt.Equal(a.Record.FirstCreatedAt) }
+	isDeleted := !a.Record.Deletion.IsZero() || slices.ContainsFunc(t.ListTrashEntries(t.Now), isOfSameVideo)
+	return isDeleted && !isOfSameVideo(t.Current) && t.Current.GetCommitOrder() > max(t.GetLastOrder(), a.Record.GetMaxPlacementOrder())
 }
 
 // addToTrash joins the version to the entry of its video. Without one it is an entry of its own.
@@ -75,5 +82,28 @@ func (a ReplaceTrashEntry) apply(t *transition) error {
 	} else { // The ID's present video is not deleted.
 		t.logChange(OperationErase, &demoted)
 	}
+	return nil
+}
+
+// ReorderReplaced makes Version, which a lost write has made current at Order, the last replaced one. It needs all retained records.
+type ReorderReplaced struct {
+	Version video.Version
+	Order   uint64
+}
+
+func (a ReorderReplaced) apply(t *transition) error {
+	const ordersForMoves = 256
+	target := t.FindRetained(a.Version)
+	if t.Current == nil || target == nil || t.IsTrashed(target) || t.IsErased(target) {
+		return fmt.Errorf("replaced version %s of video %q: %w", a.Version, t.ID, ErrNotFound)
+	}
+	raised := *target
+	raised.Generation = max(a.Order, slices.MaxFunc(t.Retained, compareCommitOrders).GetCommitOrder()+ordersForMoves)
+	if raised.Generation >= t.Current.GetCommitOrder() {
+		return fmt.Errorf("version %s of video %q has the order %d, expected less than %d: select the upload that has replaced it too", a.Version, t.ID, raised.Generation, t.Current.GetCommitOrder())
+	}
+	t.replaceRetained(raised.Version, &raised)
+	t.Markers, t.Homes = []video.Marker{NewRecordMarker(&raised)}, raised.Homes[:]
+	t.logChange(OperationAdopt, &raised)
 	return nil
 }

@@ -15,6 +15,19 @@ const PollGateway Procedure[GatewayPoll, GatewayReport] = "/vodstore.v1.Gateway/
 // ReplayPacks is called by a salvage. It repeats the S3 writes of one log that the catalog has lost, except those that later ones have superseded.
 const ReplayPacks Procedure[LostPacks, Empty] = "/vodstore.v1.Gateway/ReplayPacks"
 
+// ListDeletedEntries precedes the writes of a salvage. Its request may instead have the ID of a video, and no Records, for all logs of that video.
+const ListDeletedEntries Procedure[LostPacks, DeletedEntries] = "/vodstore.v1.Gateway/ListDeletedEntries"
+
+// DeletedEntries has an element for each committed package whose entry a client has deleted since a loss of nodes.
+type DeletedEntries struct{ Entries []DeletedEntry }
+
+// DeletedEntry is the last deletion of an entry's Key, at a Position of its log, which is a time of the cluster.
+type DeletedEntry struct {
+	Version  video.Version
+	Key      string
+	Position int64
+}
+
 // LostPacks are versions of the staging ID that have files, but no record.
 type LostPacks struct {
 	ID string
