@@ -1,12 +1,16 @@
 # promoted_site_drops_uncopied_availability
 
-**Open.** No fix was attempted.
-
 **Found by** a model-run check of failovers.
 
 **Symptom.** A standby has a video's embargo or withdrawal but not its bytes, and is promoted. The video plays there after a restore from an earlier export, if it has public files or a restriction,
 or after a delete and an upload. A plain upload inherits the takedown.
 
-**Cause.** By reading, `storeKeptPeriod` reads the inherited period only after a restored delete, and `VideoState.getState` omits `Uncopied`. `UncopiedAvailability` also ends with any later delete.
+**Cause.** Only an upload read that availability. The restrictions of the ID omitted it, a restore read the inherited period only after a restored delete, and any delete ended it.
 
-**Test.** The script of this name in `test/repro`.
+**Fix.** The restrictions include it, and a restore reads them for every ID without a video. A delete that finds no video renews it for the retention of the trash, in the same transaction.
+
+**Test.** `TestPromotedSiteKeepsTheWithdrawalOfAnUncopiedVideo`, `TestRestrictionsOfAPromotedSiteHaveTheWithdrawalOfAnUncopiedVideo`, and the script of this name.
+
+**Cost.** One more read for a recorded delete of an absent video.
+
+**Rejected.** Letting no delete end it: it would return after an upload, a publish and a delete. A delete without a trash still ends it, as for any video, and so does one during a rebuild.

@@ -18,4 +18,15 @@ retained versions with those digests, and fails for the video if its token lacks
 
 **What failed:** Taking every version that the source lacks for purged would also cover a purge after the expiry, which has
 no record. It was rejected: after a take-over the source has no replaced version, so a restore would destroy those that
-nobody has purged. In that case the restored copy still ends only with its own retention.
+nobody has purged.
+
+## A purge after the expiry
+
+That purge found nothing to destroy, so it left no record. It now turns the record of the expiry into one of a purge, with an entry in the change log, and the export
+keeps the digest of an expired version while the source remembers it. A failback sees that purge too.
+
+**Test:** `TestFailbackKeepsAPurgeOfAnExpiredVersion` and `TestHistoryRecordsAPurgeAfterTheExpiry`, which check the two halves. No test on processes waits for an expiry.
+
+**Cost:** One more read for each purge. A purge of all versions also covers those that have expired in the ID's trash, because the record does not tell them apart.
+
+**Rejected:** Purging the restored copy at the source's expiry, as the mirror does. Every restore of a replaced video would need the scope `erase`.

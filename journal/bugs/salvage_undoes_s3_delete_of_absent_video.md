@@ -8,7 +8,7 @@ After a new upload, it retained the deleted version, whose link played.
 **Cause.** The delete was recorded only in the directory's log, and was repeated only for a visible key of a replayed commit.
 
 **Fix.** While a salvage is possible, the delete of a single file whose ID has no video is also a delete in the catalog, which orders it against every lost write.
-The replay deletes a lost commit whose entry was deleted and staged again. Packages have [a remainder](salvage_undoes_s3_delete_of_absent_package.md).
+The replay deletes a lost commit whose entry was deleted and staged again. Packages have [their own fix](salvage_undoes_s3_delete_of_absent_package.md).
 
 **Test.** `TestSalvageReplaysTheWritesOfKeysThatWereNotWrittenSince`, and `test/repro/salvage_undoes_s3_delete_of_absent_video.py`.
 
