@@ -19,7 +19,8 @@ import (
 const siteListTimeout = 2 * control.MaxSiteListWait
 
 // FindSiteList returns the latest deny list with a video.Site that any storage node among nodes reports, or nil.
-// It fails if fewer answer than a takedown needs, because that could become pending and take effect later.
+// It fails if fewer answer than a takedown needs, because that could become pending and take effect later. It also
+// fails while the nodes that still scan their logs could be all that have the marker.
 func FindSiteList(ctx context.Context, client *http.Client, nodes []cluster.Node) (latest *video.DenyList, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, siteListTimeout)
 	defer cancel()
@@ -37,14 +38,19 @@ func FindSiteList(ctx context.Context, client *http.Client, nodes []cluster.Node
 		})
 	}
 	calls.Wait()
-	answerCount := 0
+	answerCount, partialCount := 0, 0
 	for _, answer := range answers {
 		if answer != nil {
 			latest, answerCount = video.SelectLaterDenyList(latest, answer.Latest), answerCount+1
 		}
+		if answer != nil && answer.IsPartial {
+			partialCount++
+		}
 	}
 	if answerCount <= markers.MaxUnreadNodes {
 		return nil, fmt.Errorf("%w (%d storage nodes answer, expected at least %d)", registry.ErrRebuilding, answerCount, markers.MaxUnreadNodes+1)
+	} else if partialCount > markers.MaxUnreadNodes {
+		return nil, fmt.Errorf("%w (%d storage nodes still search their logs for the site's role, expected at most %d)", registry.ErrRebuilding, partialCount, markers.MaxUnreadNodes)
 	}
 	return latest, nil
 }

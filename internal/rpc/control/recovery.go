@@ -27,7 +27,11 @@ const GetSiteList Procedure[Empty, SiteList] = "/vodstore.v1.Storage/GetSiteList
 const MaxSiteListWait = time.Second
 
 // SiteList has the latest deny list with a video.Site among a node's markers, or nil.
-type SiteList struct{ Latest *video.DenyList }
+type SiteList struct {
+	Latest *video.DenyList
+	// IsPartial means that the scan has not ended.
+	IsPartial bool `cbor:",omitempty"`
+}
 
 // WriteMarkersRequest appends markers to the node's logs.
 type WriteMarkersRequest struct {

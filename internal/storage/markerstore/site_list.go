@@ -32,13 +32,15 @@ func (l *siteList) addMarker(marker *video.Marker) {
 // GetSiteList implements control.GetSiteList. The scan of the logs outlasts ctx, so that a later request has its result.
 func (s *Store) GetSiteList(ctx context.Context, _ *control.Empty) (*control.SiteList, error) {
 	s.site.scanOnce.Do(func() { go s.scanSiteList(context.WithoutCancel(ctx)) })
+	isPartial := false
 	select {
 	case <-time.After(control.MaxSiteListWait):
+		isPartial = true
 	case <-s.site.scanned:
 	}
 	s.site.mutex.Lock()
 	defer s.site.mutex.Unlock()
-	return &control.SiteList{Latest: s.site.latest}, nil
+	return &control.SiteList{Latest: s.site.latest, IsPartial: isPartial}, nil
 }
 
 func (s *Store) scanSiteList(ctx context.Context) {

@@ -26,6 +26,7 @@ func TestSiteListIsTheLatestOfTheLogsAndOfLaterWrites(t *testing.T) {
 		getSite := func() video.Site {
 			list, err := store.GetSiteList(t.Context(), nil)
 			require.NoError(t, err)
+			require.False(t, list.IsPartial)
 			return *list.Latest.Site
 		}
 		writeList(2, &video.Site{IsStandby: true})
@@ -35,5 +36,15 @@ func TestSiteListIsTheLatestOfTheLogsAndOfLaterWrites(t *testing.T) {
 		require.Equal(t, video.Site{IsStandby: true}, getSite())
 		writeList(3, &video.Site{Epoch: 1})
 		require.Equal(t, video.Site{Epoch: 1}, getSite())
+	})
+}
+
+func TestSiteListIsPartialDuringTheScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newStoreWithTwoDisks(t)
+		store.site.scanOnce.Do(func() {}) // The scan never ends.
+		list, err := store.GetSiteList(t.Context(), nil)
+		require.NoError(t, err)
+		require.True(t, list.IsPartial)
 	})
 }
