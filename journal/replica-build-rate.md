@@ -34,7 +34,7 @@ except for 60 MB/s on idle disks, which is extrapolated. The daily demand is 20 
 | One task for each 7% of a disk's idle time, up to 3 | With one for each 10%, two runs built 11.5 and 13.0 MB/s in their second and fourth minute, at 76 to 78% utilization. With one for each 5% it was 16.2 and 15.1. More tasks finish later, and time out sooner. |
 | Files are ordered by saving over cost, and a task yields between files | One view repays a ladder's audio twice, a rung's first 10 minutes by 2 to 5%, and a rung's alternate by 0.15%. At about the same bytes, replicas served 18% of the objects instead of 0.5%. |
 | The queue holds one task for each version | It held over five. |
-| Running repairs and drains preempt the pulls, and restore the old concurrency for 3 minutes | The disk queue serves the oldest job first, so they waited behind the fill. |
+| Repairs and drains precede the pulls in the disk queues, and many of them restore the old concurrency | The disk queue serves the oldest job first, so they waited behind the fill. |
 | At most 64 transactions add replicas at once | With small files, 4,096 tasks would all wait in the catalog, ahead of takedowns. |
 | Admission lends up to half of its limit | See below. |
 
@@ -88,7 +88,6 @@ While half is lent, the disks build 35 to 43 MB/s, of the 58 that their idle 59%
 | An overload takes 3.9 times its limit. | Half of the disks is lent, and a copy takes 1.4 times its least time. | Refusing nearly every start for hours |
 | The daily cycle takes 28% of the old time, not a quarter. | The limit itself is 22%. | Known popularity, or cheaper copies |
 | In a trial of minutes, the audience's inertia dominates. | The load takes 3 minutes to fall to half, and 4 to rise again. | Nothing: admitted viewers are never dropped. |
-| A fleet that repairs something every 3 minutes builds at the old concurrency, and lends nothing. | Not measured at full size | Preempting only the pulls on the repair's disks, or a lower class in the disk queue |
 
 ## What failed
 

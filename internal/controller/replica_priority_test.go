@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -21,35 +22,28 @@ func newReplicaJob(placement *video.Placement) mover.Job {
 	return mover.Job{Purpose: mover.PurposeReplica, Placement: placement, Target: target}
 }
 
-func TestPreemptionEndsARunningPullWithoutAFailure(t *testing.T) {
+func TestOnlyConcurrentRepairsAndDrainsThrottleAFill(t *testing.T) {
 	t.Parallel()
 	c := startFakeCluster(t, 13, 1)
-	record, term := c.upload("pilot", 1), c.newIdleLeader()
-	job, preemption := newReplicaJob(c.getPlacement(record)), make(chan struct{})
-	job.Preemption = preemption
-	c.onStep.Store(new(func(string, *fakeNode) error {
-		close(preemption)
-		<-t.Context().Done()
-		return t.Context().Err()
-	}))
-	require.ErrorIs(t, term.mover.CreateCopy(t.Context(), job), mover.ErrPreempted)
-	require.Zero(t, term.mover.GetReplicaProgress(0))
-	require.Empty(t, c.getPlacement(record).Extras)
-}
-
-func TestOnlyRunningRepairsAndDrainsCountAsRestoring(t *testing.T) {
-	t.Parallel()
-	c := startFakeCluster(t, 13, 1)
-	record, term := c.upload("pilot", 1), c.newIdleLeader()
-	var wasRestoring atomic.Bool
-	c.onStep.Store(new(func(string, *fakeNode) error {
-		wasRestoring.Store(term.mover.IsRestoring())
-		return nil
-	}))
+	first, second, term := c.upload("pilot", 1), c.upload("finale", 1), c.newIdleLeader()
 	for purpose, expected := range map[mover.Purpose]bool{mover.PurposeRepair: true, mover.PurposeDrain: true, mover.PurposeRebalance: false} {
-		job := mover.Job{Purpose: purpose, Placement: c.getPlacement(record), Target: video.Copy{Node: 13, ID: video.NewCopyID()}}
-		require.NoError(t, term.mover.CreateCopy(t.Context(), job))
-		require.Equal(t, []bool{expected, false}, []bool{wasRestoring.Load(), term.mover.IsRestoring()}, purpose)
+		started, released := make(chan struct{}, 2), make(chan struct{})
+		c.onStep.Store(new(func(string, *fakeNode) error {
+			started <- struct{}{}
+			<-released
+			return errors.New("the pull has failed")
+		}))
+		var group sync.WaitGroup
+		var areRestoring []bool
+		for _, record := range []*video.Record{first, second} {
+			job := mover.Job{Purpose: purpose, Placement: c.getPlacement(record), Target: video.Copy{Node: 13, ID: video.NewCopyID()}}
+			group.Go(func() { assert.Error(t, term.mover.CreateCopy(t.Context(), job)) })
+			<-started
+			areRestoring = append(areRestoring, term.mover.IsRestoring())
+		}
+		close(released)
+		group.Wait()
+		require.Equal(t, []bool{false, expected, false}, append(areRestoring, term.mover.IsRestoring()), purpose)
 	}
 }
 

@@ -33,6 +33,6 @@ func (s *server) drainDisk(ctx context.Context, diskIndex int) {
 func (s *server) newMoveSchedulers(ctx context.Context) fragmentstore.SchedulerSource {
 	return func(diskIndex int) fragmentstore.Scheduler {
 		file := diskqueue.File{Directory: diskIndex, ID: rand.Uint64()}
-		return &copyScheduler{ctx, s.queue, file, jobPriority{class: diskqueue.Background, startedAt: time.Now()}}
+		return &copyScheduler{ctx, s.queue, file, jobPriority{class: diskqueue.Background, startedAt: time.Now(), isRestoration: true}}
 	}
 }

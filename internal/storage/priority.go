@@ -15,8 +15,8 @@ const maxAgeAdvance = time.Minute
 type jobPriority struct {
 	class     diskqueue.Class
 	startedAt time.Time
-	// isPreferred ranks a background job before all that are not.
-	isPreferred bool
+	// isPreferred ranks a background job before all others, and isRestoration before those that are neither.
+	isPreferred, isRestoration bool
 }
 
 func (p jobPriority) computeDeadline(now time.Time) time.Time {
@@ -24,6 +24,8 @@ func (p jobPriority) computeDeadline(now time.Time) time.Time {
 	case diskqueue.Expedited, diskqueue.Background:
 		advance := min(now.Sub(p.startedAt), maxAgeAdvance)
 		if p.isPreferred {
+			advance += 2 * maxAgeAdvance
+		} else if p.isRestoration {
 			advance += maxAgeAdvance
 		}
 		return now.Add(-advance)

@@ -11,10 +11,13 @@ import (
 
 func TestBackgroundJobsAreOrderedByPreferenceAndBoundedAge(t *testing.T) {
 	now := time.Now()
-	getAdvance := func(age time.Duration, isPreferred bool) time.Duration {
-		return now.Sub(jobPriority{diskqueue.Background, now.Add(-age), isPreferred}.computeDeadline(now))
+	getAdvance := func(age time.Duration, job jobPriority) time.Duration {
+		job.class, job.startedAt = diskqueue.Background, now.Add(-age)
+		return now.Sub(job.computeDeadline(now))
 	}
-	require.Greater(t, getAdvance(2*time.Second, false), getAdvance(time.Second, false))
-	require.Greater(t, getAdvance(time.Second, true), getAdvance(time.Hour, false))
-	require.Less(t, getAdvance(time.Hour, true), peerReadTimeout, "no job starves another into its timeout")
+	ordinary, restoration, preferred := jobPriority{}, jobPriority{isRestoration: true}, jobPriority{isPreferred: true}
+	require.Greater(t, getAdvance(2*time.Second, ordinary), getAdvance(time.Second, ordinary))
+	require.Greater(t, getAdvance(time.Second, restoration), getAdvance(time.Hour, ordinary))
+	require.Greater(t, getAdvance(time.Second, preferred), getAdvance(time.Hour, restoration))
+	require.Less(t, getAdvance(time.Hour, preferred), peerReadTimeout, "no job starves another into its timeout")
 }

@@ -64,7 +64,7 @@ func (s *server) setModificationTime(key video.CopyKey, modifiedAt time.Time) er
 // transferCopy calls releaseSlot if the target disk becomes unavailable.
 func (s *server) transferCopy(ctx context.Context, request *control.PullRequest, releaseSlot func()) error {
 	placement := &request.Placement
-	job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: request.Endangered}
+	job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: request.Endangered, isRestoration: request.IsRestoration}
 	if request.Urgent {
 		job.class = diskqueue.Expedited
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Only queued repairs preempted a fill, and the disk queue serves older jobs first.
 
-**Fix.** Running repairs preempt it too (`45ef86c8`). They then took 12 s.
+**Fix.** Repairs precede a fill in the disk queues, and took 11 s. Preempting it (`45ef86c8`) had given 12 s, but discarded its copies.
 
 **Test.** `test/repro/running_repairs_wait_behind_fill.py`.
 

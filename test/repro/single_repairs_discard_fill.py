@@ -3,7 +3,7 @@
 import glob
 from library.fill_harness import *
 
-REPAIR_COUNT, REPAIR_INTERVAL, MIN_REPLICA_BYTES = 4, 40, 25_000_000
+REPAIR_COUNT, REPAIR_INTERVAL, MIN_REPLICA_BYTES = 4, 40, 55_000_000
 
 
 async def run_schedule(cluster: PlaybackCluster) -> None:

@@ -44,9 +44,6 @@ const commitRetryLimit = time.Minute
 // minReplicaBytesPerSecond extends the timeout of a replica, whose blocks are whole objects and share the idle disk time with many others.
 const minReplicaBytesPerSecond = 1 << 20
 
-// ErrPreempted means that a copy was abandoned for more important ones. It counts as no failure.
-var ErrPreempted = errors.New("preempted")
-
 // Job creates Target: an extra copy for PurposeExtra and PurposeReplica, and otherwise a new home.
 type Job struct {
 	Purpose   Purpose
@@ -63,9 +60,10 @@ type Job struct {
 	AvoidsHome bool
 	// DisplacesHome keeps the replaced home; see IsDisplacedHome.
 	DisplacesHome bool
-	// Closing Preemption, which may be nil, ends the pull with ErrPreempted.
-	Preemption <-chan struct{}
 }
+
+// isRestoration reports whether the copy takes the place of a home that is lost or leaving.
+func (j *Job) isRestoration() bool { return j.Purpose == PurposeRepair || j.Purpose == PurposeDrain }
 
 // Config holds a Mover's dependencies and settings.
 type Config struct {
@@ -125,12 +123,17 @@ func (m *Mover) GetReplicaProgress(pendingCount int) api.Progress {
 // IsExpanding reports whether read replicas are moving to new nodes from at least an eighth of the fleet.
 // That adds capacity, so other optional copies should leave them the idle disk time.
 func (m *Mover) IsExpanding() bool {
-	const minFleetDivisor = 8
-	return minFleetDivisor*int(m.expansionCount.Load()) > m.config.Fleet.GetView().UpCount
+	return m.occupiesFleet(m.expansionCount.Load())
 }
 
-// IsRestoring reports whether a copy of a repair or a drain is running.
-func (m *Mover) IsRestoring() bool { return m.restorationCount.Load() > 0 }
+// IsRestoring is IsExpanding for the copies of repairs and drains. Their limit rises only beside idle disks, and
+// is at least twice as high. Fewer need only their precedence in the disk queues.
+func (m *Mover) IsRestoring() bool { return m.occupiesFleet(m.restorationCount.Load()) }
+
+func (m *Mover) occupiesFleet(copyCount int32) bool {
+	const minFleetDivisor = 8
+	return minFleetDivisor*int(copyCount) > m.config.Fleet.GetView().UpCount
+}
 
 func (m *Mover) setActive(key video.CopyKey, isActive bool) {
 	m.mutex.Lock()
@@ -158,7 +161,7 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 		m.expansionCount.Add(1)
 		defer m.expansionCount.Add(-1)
 	}
-	if job.Purpose == PurposeRepair || job.Purpose == PurposeDrain {
+	if job.isRestoration() {
 		m.restorationCount.Add(1)
 		defer m.restorationCount.Add(-1)
 	}
@@ -171,10 +174,6 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 	}
 	progress.start()
 	err := m.runSteps(ctx, job)
-	if errors.Is(err, ErrPreempted) {
-		progress.abandon()
-		return err
-	}
 	byteCount := job.Placement.EstimateCopyBytes(job.Target)
 	progress.finish(time.Now(), byteCount, err)
 	m.config.Observer.RecordCopy(job.Purpose, byteCount, err)
@@ -219,23 +218,11 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 }
 
 func (m *Mover) pullCopy(ctx context.Context, job Job, request *control.PullRequest) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		select {
-		case <-job.Preemption:
-			cancel(ErrPreempted)
-		case <-ctx.Done():
-		}
-	}()
 	timeout := health.GetTransferTimeout(cmp.Or(int(request.Target.Range.Count), request.Placement.ObjectCount))
 	if request.Target.IsReplica() {
 		timeout += time.Duration(job.Placement.EstimateCopyBytes(job.Target)/minReplicaBytesPerSecond) * time.Second
 	}
 	_, err := health.Call(ctx, m.config.Fleet, request.Target.Node, timeout, control.PullCopy, request)
-	if err != nil && errors.Is(context.Cause(ctx), ErrPreempted) {
-		return ErrPreempted
-	}
 	return err
 }
 
@@ -244,6 +231,7 @@ func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.P
 	request := &control.PullRequest{
 		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
 		Urgent: job.IsUrgent, Endangered: job.IsEndangered || job.IsExpansion || job.IsPreferred, PreferredDisk: job.PreferredDisk,
+		IsRestoration: job.isRestoration(),
 	}
 	if job.AvoidsHome {
 		request.Placement.Homes[job.Target.Fragment].Node = 0

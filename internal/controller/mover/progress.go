@@ -31,12 +31,6 @@ func (m *progressMeter) start() {
 	}
 }
 
-func (m *progressMeter) abandon() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.totals.Running--
-}
-
 func (m *progressMeter) finish(now time.Time, byteCount int64, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -22,7 +22,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 				group.Go(func() {
 					startedAt := time.Now()
 					defer func() { o.queue.finishMove(next, time.Since(startedAt)) }()
-					if err := o.runMove(ctx, next, fleet.preemption); !errors.Is(err, kv.ErrNotFound) && !errors.Is(err, mover.ErrPreempted) {
+					if err := o.runMove(ctx, next); !errors.Is(err, kv.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "moving a read replica of "+next.reference.ID, err)
 					}
 				})
@@ -38,7 +38,7 @@ func (o *Optimizer) runMoves(ctx context.Context) {
 }
 
 // runMove does nothing if the replica is gone, or if moving it no longer improves the balance.
-func (o *Optimizer) runMove(ctx context.Context, next move, preemption <-chan struct{}) error {
+func (o *Optimizer) runMove(ctx context.Context, next move) error {
 	view := o.getView()
 	placement, err := o.loadPlacement(ctx, next.reference)
 	if err != nil || !isReadable(placement, view) || !slices.Contains(placement.Extras, next.stored) {
@@ -54,7 +54,7 @@ func (o *Optimizer) runMove(ctx context.Context, next move, preemption <-chan st
 	if !next.isExpansion {
 		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(moved.nodeUsage))
 	}
-	if err := o.createReplica(ctx, &version, mover.Job{Target: target, IsExpansion: next.isExpansion, Preemption: preemption}, moved); err != nil {
+	if err := o.createReplica(ctx, &version, mover.Job{Target: target, IsExpansion: next.isExpansion}, moved); err != nil {
 		return err
 	}
 	return o.removeReplica(ctx, &version, next.stored, moved)

@@ -7,7 +7,6 @@
 package replicas
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -38,15 +37,14 @@ type Config struct {
 	// With nil, only the free space limits the replicas.
 	BudgetFraction *float64
 	GetCrowdBytes  func() int64
-	// IsRepairing reports whether repairs wait for the idle disk time, and IsRestoring whether a copy of a repair or a drain is running.
+	// IsRepairing reports whether repairs wait for the idle disk time, and IsRestoring whether many copies of repairs or drains are running.
 	IsRepairing, IsRestoring func() bool
 	// IsRecovering reports whether the catalog is being reconciled with the storage nodes.
 	IsRecovering func() bool
 }
 
-// restorationHoldTime is several times as long as a copy takes on busy disks, so that frequent small repairs
-// discard little of a fill.
-const restorationHoldTime = 3 * time.Minute
+// restorationHoldTime keeps a fill from starting its tasks between two copies of a drain.
+const restorationHoldTime = 10 * time.Second
 
 var noRoomObstacle = fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*replica.SpareFraction)
 
@@ -57,13 +55,12 @@ type fleetState struct {
 	obstacle     string
 	idleFraction float64
 	isRepairing  bool
-	// preemption is closed when a repair or a drain begins to copy. It is nil until restorationHoldTime after restoredAt, their last copy.
-	preemption chan struct{}
+	// restoredAt is when Config.IsRestoring was last true.
 	restoredAt time.Time
 	capacities capacityTable
 }
 
-func (f *fleetState) isRestoring() bool { return f.preemption == nil }
+func (f *fleetState) isRestoring() bool { return time.Since(f.restoredAt) < restorationHoldTime }
 
 // Optimizer is safe for concurrent use.
 type Optimizer struct {
@@ -146,11 +143,6 @@ func (o *Optimizer) updateFleet() {
 	previous := o.fleet.Load()
 	if next.restoredAt = previous.restoredAt; o.config.IsRestoring() {
 		next.restoredAt = time.Now()
-	}
-	if time.Since(next.restoredAt) > restorationHoldTime {
-		next.preemption = cmp.Or(previous.preemption, make(chan struct{}))
-	} else if previous.preemption != nil {
-		defer close(previous.preemption) // The tasks that end must see the lower limit.
 	}
 	o.fleet.Store(next)
 	o.allowance.addTime(loop.CheckInterval)

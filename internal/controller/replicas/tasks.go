@@ -102,7 +102,7 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 				group.Go(func() {
 					startedAt := time.Now()
 					err := o.runTask(ctx, reference)
-					hasYielded := errors.Is(err, errYielded) || errors.Is(err, mover.ErrPreempted)
+					hasYielded := errors.Is(err, errYielded)
 					if !hasYielded && !errors.Is(err, kv.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
 					}
@@ -131,7 +131,7 @@ func (o *Optimizer) loadPlacement(ctx context.Context, reference video.Reference
 
 // runTask reloads the version and decides again, so a stale task costs only time.
 func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) error {
-	view, preemption := o.getView(), o.fleet.Load().preemption
+	view := o.getView()
 	placement, err := o.loadPlacement(ctx, reference)
 	if err != nil || !isReadable(placement, view) {
 		return err
@@ -169,7 +169,7 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 		if !o.queue.startAddition(reference, next.priority) && mayYield {
 			return errYielded
 		}
-		if err := o.addReplica(ctx, ranked, &version, next, !isNew && o.isReplacing(), preemption); err != nil {
+		if err := o.addReplica(ctx, ranked, &version, next, !isNew && o.isReplacing()); err != nil {
 			return err
 		}
 	}
@@ -187,7 +187,7 @@ func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion,
 }
 
 // addReplica does nothing if the budget or the nodes have no room for the replica. isCharged applies to the allowance.
-func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool, preemption <-chan struct{}) error {
+func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool) error {
 	// The new and the replaced replica are estimated apart, since they will not share the reads.
 	added, previous, target := version.omitReplica(next.replaced).estimateUsage(ranked, next.target), *version, next.target
 	if target.Node = o.accounts.reserveNode(o.getView(), o.fleet.Load().capacities, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
@@ -200,7 +200,7 @@ func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *as
 	}
 	// The many copies of a fill would starve all others if they were preferred.
 	isPreferred := version.views >= minCountedViews && !o.fleet.Load().isRepairing && !o.isFilling()
-	job := mover.Job{Target: target, IsPreferred: isPreferred, Preemption: preemption}
+	job := mover.Job{Target: target, IsPreferred: isPreferred}
 	if err := o.createReplica(ctx, version, job, added); err != nil || !next.replaced.IsReplica() {
 		return err
 	}

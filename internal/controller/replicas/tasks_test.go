@@ -18,29 +18,17 @@ func TestFillKeepsMostOfItsTasksOnBusyDisks(t *testing.T) {
 	require.Less(t, getLimit(12, 12*24, 0), 12*maxPendingPerNode, "a task that finds no node is dropped")
 }
 
-func TestRepairsPreemptOnlyTheCopiesThatBeganBeforeThem(t *testing.T) {
+func TestFillResumesSoonAfterTheLastRestoration(t *testing.T) {
 	c, isRestoring := newSyntheticCatalog(1, 1, 12), false
-	// Repairs that wait may be impossible, and are queued again by every scan.
-	c.config.IsRepairing, c.config.IsRecovering = func() bool { return true }, func() bool { return false }
+	c.config.IsRepairing, c.config.IsRecovering = func() bool { return false }, func() bool { return false }
 	c.config.IsRestoring = func() bool { return isRestoring }
 	synctest.Test(t, func(t *testing.T) {
-		var preemptions []chan struct{}
 		var areRestoring []bool
-		for _, isRestoring = range []bool{false, false, true, false, true, false, false} {
-			time.Sleep(restorationHoldTime * 2 / 3)
+		for _, isRestoring = range []bool{false, true, false, true, false, false} {
+			time.Sleep(6 * time.Second)
 			c.updateFleet()
-			preemptions, areRestoring = append(preemptions, c.fleet.Load().preemption), append(areRestoring, c.fleet.Load().isRestoring())
+			areRestoring = append(areRestoring, c.fleet.Load().isRestoring())
 		}
-		require.Equal(t, []bool{false, false, true, true, true, true, false}, areRestoring)
-		var arePreempted []bool
-		for _, preemption := range preemptions {
-			select {
-			case <-preemption:
-				arePreempted = append(arePreempted, true)
-			default:
-				arePreempted = append(arePreempted, false)
-			}
-		}
-		require.Equal(t, []bool{true, true, false, false, false, false, false}, arePreempted)
+		require.Equal(t, []bool{false, true, true, true, true, false}, areRestoring)
 	})
 }

@@ -110,6 +110,8 @@ type PullRequest struct {
 	BytesPerSecond float64 `cbor:",omitzero"`
 	// Endangered copies get the spare capacity before other copies do.
 	Endangered bool
+	// IsRestoration ranks the copy of a repair or a drain between those and all others.
+	IsRestoration bool `cbor:",omitzero"`
 	// PatternMarkers are stored with the marker of the record, which may be the only one that a rebuild finds.
 	PatternMarkers []video.Marker
 	// UnrecordedSince, unless zero, means that the version is ambiguous. The copy gets that modification time, and no marker.
