@@ -168,7 +168,7 @@ func (s *session) applyBatch(ctx context.Context, ids []string, omitsExisting bo
 		if len(unsent) == 0 || index < len(ids)-1 && byteCount < maxBatchBytes {
 			continue
 		}
-		answers, err := s.receiver.ApplySnapshots(ctx, &request)
+		answers, err := s.sendSnapshots(ctx, request)
 		if err != nil {
 			return nil, fmt.Errorf("store the state of videos: %w", err)
 		} else if len(answers) != len(unsent) {
@@ -191,6 +191,25 @@ func (s *session) applyBatch(ctx context.Context, ids []string, omitsExisting bo
 			}
 			results[index] = repeated[0]
 		}
+	}
+	return results, nil
+}
+
+// sendSnapshots lets a snapshot that the receiver refuses fail by itself, so that it stops no other video's takedown.
+func (s *session) sendSnapshots(ctx context.Context, list api.SnapshotList) ([]api.SnapshotResult, error) {
+	results, err := s.receiver.ApplySnapshots(ctx, &list)
+	if !client.HasStatus(err, http.StatusBadRequest) && !client.HasStatus(err, http.StatusRequestEntityTooLarge) {
+		return results, err
+	} else if len(list.Snapshots) == 1 {
+		return []api.SnapshotResult{{ID: list.Snapshots[0].ID, Error: fmt.Sprintf("store its state of %d bytes: %s", len(list.Snapshots[0].State), err)}}, nil
+	}
+	results = nil
+	for list.Snapshots = range slices.Chunk(list.Snapshots, 1) {
+		single, err := s.sendSnapshots(ctx, list)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, single...)
 	}
 	return results, nil
 }

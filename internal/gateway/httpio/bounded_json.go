@@ -15,6 +15,7 @@ const (
 // boundedJSONReader fails before the decoder allocates a multiple of the body's size for JSON that no route accepts.
 type boundedJSONReader struct {
 	source                       io.Reader
+	maxElementBytes              int
 	separatorCount, elementBytes int
 	isInString, isEscaped        bool
 }
@@ -35,8 +36,8 @@ func (r *boundedJSONReader) checkLimits() error {
 	switch {
 	case r.separatorCount > maxJSONSeparatorCount:
 		return fmt.Errorf("it has more than %d values, expected a shorter list", maxJSONSeparatorCount)
-	case r.elementBytes > maxJSONElementBytes:
-		return fmt.Errorf("a name or value is too long, expected at most %d bytes", maxJSONElementBytes)
+	case r.elementBytes > r.maxElementBytes:
+		return fmt.Errorf("a name or value is too long, expected at most %d bytes", r.maxElementBytes)
 	}
 	return nil
 }

@@ -32,8 +32,17 @@ var ErrEmptyBody = api.NewProblem(http.StatusBadRequest, "the body is empty, exp
 
 // ReadLimitedJSON refuses unknown and repeated fields. Unlike encoding/json, it distinguishes names by case.
 func ReadLimitedJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
+	return readBoundedJSON(writer, request, maxBytes, maxJSONElementBytes, value)
+}
+
+// ReadJSONWithLongValues is ReadLimitedJSON for a body that one value may fill.
+func ReadJSONWithLongValues(writer http.ResponseWriter, request *http.Request, maxBytes int, value any) error {
+	return readBoundedJSON(writer, request, int64(maxBytes), maxBytes, value)
+}
+
+func readBoundedJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, maxElementBytes int, value any) error {
 	ExtendReadDeadline(writer)
-	text, err := io.ReadAll(&boundedJSONReader{source: http.MaxBytesReader(writer, request.Body, maxBytes)})
+	text, err := io.ReadAll(&boundedJSONReader{source: http.MaxBytesReader(writer, request.Body, maxBytes), maxElementBytes: maxElementBytes})
 	if err != nil {
 		return DescribeBodyError("invalid JSON body", err)
 	}
@@ -46,7 +55,7 @@ func ReadLimitedJSON(writer http.ResponseWriter, request *http.Request, maxBytes
 	if semantic, found := errors.AsType[*strictjson.SemanticError](err); found && errors.Is(err, strictjson.ErrUnknownName) {
 		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: unknown field %.200q", strings.TrimPrefix(string(semantic.JSONPointer), "/"))
 	} else if err != nil {
-		return DescribeBodyError("invalid JSON body", err)
+		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %.1000s", err)
 	}
 	return nil
 }

@@ -117,7 +117,7 @@ func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request)
 // ApplySnapshots implements POST /v1/mirror/snapshots.
 func (s *Server) ApplySnapshots(writer http.ResponseWriter, request *http.Request) error {
 	var list api.SnapshotList
-	if err := httpio.ReadLimitedJSON(writer, request, MaxSnapshotListBytes, &list); err != nil {
+	if err := httpio.ReadJSONWithLongValues(writer, request, MaxSnapshotListBytes, &list); err != nil {
 		return err
 	} else if len(list.Snapshots) > api.MaxSnapshotCount {
 		return api.NewProblem(http.StatusBadRequest, "the list has %d snapshots, expected at most %d", len(list.Snapshots), api.MaxSnapshotCount)

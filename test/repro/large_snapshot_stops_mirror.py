@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""One video whose snapshot exceeds 48 KiB stops the mirror for good, so the standby misses every later takedown and upload.
+
+MODE=hides hides 2,000 thumbnails in one request, MODE=public_files publishes them, and MODE=versions uploads one ID 700 times.
+The control uses a tenth of each count.
+"""
+import os, time
+
+from library.checks import IS_CONTROL, check_condition, log_message, run_all_modes, wait_until
+from library.packages import build_package
+from library.sites import Site, Sites, run_sites
+
+DIVISOR = 10 if IS_CONTROL else 1
+
+
+def enlarge_snapshot(primary: Site, thumbnails: list[str]) -> None:
+    selected = {"patterns": thumbnails[:len(thumbnails) // 2 // DIVISOR]}
+    if os.environ["MODE"] == "hides":
+        primary.require_api("POST", "/v1/videos/film/hidden-files", selected)
+    elif os.environ["MODE"] == "public_files":
+        primary.require_api("PUT", "/v1/videos/film/public-files", selected)
+    else:
+        for _ in range(700 // DIVISOR):
+            primary.upload_random_video("film", segment_count=1, segment_bytes=1024)
+
+
+def run_schedule(sites: Sites) -> None:
+    primary, standby = sites.create_site("primary"), sites.create_site("standby")
+    thumbnails = [f"thumbnails/thumbnail_{index:05}.jpg" for index in range(4000)]
+    primary.upload_video("film", {**build_package(), **dict.fromkeys(thumbnails, b"image")}, "?public=thumbnails" if os.environ["MODE"] == "hides" else "")
+    playback_path = primary.upload_random_video("other")["playback_path"]
+    arguments = [*primary.list_mirror_arguments(standby), "--follow"]
+    mirror = primary.start_client("mirror", *arguments)
+    assert wait_until(lambda: standby.list_ids() == ["film", "other"] and standby.fetch_path(playback_path).status == 200, 60), "the standby lacks the videos after 60 s"
+
+    enlarge_snapshot(primary, thumbnails)
+    time.sleep(3)
+    primary.require_api("DELETE", "/v1/videos/other")
+    primary.upload_random_video("later")
+    for description in ("the running mirror", "a restarted mirror"):
+        wait_until(lambda: standby.list_ids() == ["film", "later"], 20)
+        log_message(f"the mirror's exit status is {mirror.poll()}: {primary.read_log('mirror').splitlines()[-1]}")
+        status = standby.fetch_path(playback_path).status
+        check_condition(status == 404, f"with {description}, a start of the deleted video on the standby returned {status}, expected 404")
+        check_condition("later" in standby.list_ids(), f"with {description}, the standby has {standby.list_ids()}, expected the later upload")
+        primary.stop_client("mirror")
+        mirror = primary.start_client("mirror", *arguments)
+
+
+run_all_modes(["hides", "public_files", "versions"])
+run_sites(run_schedule)
