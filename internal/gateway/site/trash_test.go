@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
@@ -16,28 +17,47 @@ import (
 // The remaining S3 keys of a deleted video end with any later delete of its ID.
 func TestFailbackReturnsNoDeleteToItsOrigin(t *testing.T) {
 	for history, isLastDelete := range map[string]bool{
-		"promote, failback":                                             true,
-		"mirror, promote, failback":                                     true,
-		"promote, failback, promote, failback":                          true,
-		"mirror, promote, promoted delete, failback":                    false,
-		"promote, promoted delete, failback":                            false,
-		"mirror, promote, promoted undelete, promoted delete, failback": false,
-		"mirror, promote, promoted upload, promoted delete, failback":   false,
+		"promote, failback":                                                            true,
+		"mirror, promote, failback":                                                    true,
+		"promote, failback, promote, failback":                                         true,
+		"mirror, promote, promoted delete, failback":                                   false,
+		"promote, promoted delete, failback":                                           false,
+		"mirror, promote, promoted undelete, promoted delete, failback":                false,
+		"mirror, promote, promoted upload, promoted delete, failback":                  false,
+		"mirror, promote, promoted upload, failback":                                   true,
+		"mirror, promote, promoted delete, promoted upload, failback":                  false,
+		"mirror, promote, promoted upload, promoted delete, promoted upload, failback": false,
 	} {
-		t.Run(history, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s := newSimulation(t, 0, videoIDs[:1])
-				defer s.stop()
-				s.runHistory("upload, mirror")
-				origin, ctx := s.primary.catalog, catalog.WithActor(t.Context(), video.Actor{TokenName: "client"})
-				require.NoError(t, origin.DeleteVideo(catalog.WithObjectDelete(ctx, video.ObjectDelete{Key: "master.m3u8"}), s.ids[0]))
-				s.runHistory(history)
-				lookup, err := origin.LookUpVideo(t.Context(), s.ids[0])
-				require.NoError(t, err)
-				require.Equal(t, isLastDelete, lookup.Trashed != nil)
+		for _, uploads := range []string{"upload, mirror", "upload, mirror, upload"} {
+			t.Run(uploads+", delete, "+history, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := newSimulation(t, 0, videoIDs[:1])
+					defer s.stop()
+					s.runHistory(uploads)
+					origin, ctx := s.primary.catalog, catalog.WithActor(t.Context(), video.Actor{TokenName: "client"})
+					require.NoError(t, origin.DeleteVideo(catalog.WithObjectDelete(ctx, video.ObjectDelete{Key: "master.m3u8"}), s.ids[0]))
+					s.runHistory(history)
+					lookup, err := origin.LookUpVideo(t.Context(), s.ids[0])
+					require.NoError(t, err)
+					require.Equal(t, isLastDelete, lookup.Trashed != nil)
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestUncopiedTrashCausesNoConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, delete, upload, mirror, promote, promoted delete, failback")
+		response, err := s.primary.local.ListChanges(t.Context(), client.ChangeOptions{})
+		require.NoError(t, err)
+		require.NotEmpty(t, response.Changes)
+		for _, change := range response.Changes {
+			require.NotEqualValues(t, videostate.OperationConflict, change.Operation)
+		}
+	})
 }
 
 func TestStandbyDistinguishesARestoredDeleteFromThatOfAClient(t *testing.T) {

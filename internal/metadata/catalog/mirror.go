@@ -150,6 +150,7 @@ func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
 		listed := videostate.SnapshotVersion{
 			Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt, CreatedAt: version.CreatedAt,
 			CommitOrder: version.GetCommitOrder(), FragmentBytes: version.FragmentBytes, IsTrashed: !version.ExpiresAt.IsZero() && state.IsTrashed(&version.Record),
+			RepeatedAt: version.Deletion.RepeatedAt,
 		}
 		if version.ExpiresAt.IsZero() || !version.Deletion.IsZero() {
 			listed.Availability = version.Availability

@@ -86,8 +86,9 @@ func (m *merger) selectCurrent() {
 	}
 }
 
+// isNew disregards the trash, which a mirror does not copy.
 func (m *merger) isNew(version SnapshotVersion) bool {
-	return m.base.findVersion(version.Version) == nil
+	return m.base.findVersion(version.Version) == nil && !m.Former.IsTrashed(&version)
 }
 
 // hasFormerDeleted reports whether a delete of the former primary that was not mirrored covers version.

@@ -89,6 +89,8 @@ func (a Mirror) apply(t *transition) error {
 			Restrict{Restrictions: a.Source.GetTrashRestrictions()}.restrictTrash(t)
 		}
 		return nil
+	case t.Current == nil && a.repeatDeletes(t):
+		return nil
 	case a.isCopyOf(t, source.Version):
 		a.setCurrent(t, OperationUpload, *a.Copy, source)
 		a.expireUnreadable(t)
@@ -156,8 +158,29 @@ func (a Mirror) hasSourceDelete(t *transition) bool {
 	if len(entries) == 0 || !entries[0].Deletion.DeletedAt.Equal(a.Source.Deletion.DeletedAt) || !a.Source.Deletion.RepeatedAt.IsZero() {
 		return false
 	}
-	listed := a.Source.FindVersion(entries[0].Version)
-	return listed != nil && a.Source.DeletionOrder <= (&video.Record{Generation: listed.CommitOrder}).GetMaxPlacementOrder()
+	return a.Source.findLastDeleted() != nil // It may be an earlier version, if the last was never copied.
+}
+
+// repeatDeletes applies the deletes that the source has made between the last local one and its current version. It reports whether there was any.
+func (a Mirror) repeatDeletes(t *transition) bool {
+	entries := t.ListTrashEntries(t.Now)
+	if len(entries) == 0 {
+		return false
+	}
+	deletion := entries[0].Deletion
+	for _, version := range a.Source.Versions {
+		if version.RepeatedAt.After(deletion.GetLastTime()) {
+			deletion.RepeatedAt = version.RepeatedAt
+		}
+	}
+	last := a.Source.findLastDeleted()
+	if deletion.RepeatedAt.IsZero() && last != nil && a.Source.DeletionOrder > t.GetLastOrder() && !last.FirstCreatedAt.Equal(entries[0].FirstCreatedAt) {
+		deletion.RepeatedAt = t.Now.UTC()
+	}
+	if deletion != entries[0].Deletion {
+		Restrict{Restrictions: Restrictions{Deletion: deletion}}.restrictTrash(t)
+	}
+	return len(t.Changes) > 0
 }
 
 func (a Mirror) isCopyOf(t *transition, version video.Version) bool {

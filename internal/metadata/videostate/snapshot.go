@@ -45,6 +45,8 @@ type SnapshotVersion struct {
 	CommitOrder   uint64    `cbor:"7,keyasint,omitempty"`
 	FragmentBytes int64     `cbor:"8,keyasint,omitempty"`
 	IsTrashed     bool      `cbor:"9,keyasint,omitempty"`
+	// RepeatedAt is that of its Deletion. v0.8.0 omits it.
+	RepeatedAt time.Time `cbor:"10,keyasint,omitzero"`
 	// IsConflicting is set by Merge: the receiver is to store the version even in its trash, and even if it has removed it before.
 	IsConflicting bool `cbor:"-"`
 }
@@ -55,6 +57,17 @@ func (s *Snapshot) FindVersion(version video.Version) *SnapshotVersion {
 		return &s.Versions[index]
 	}
 	return nil
+}
+
+// findLastDeleted returns the version that the last delete has moved to the trash, or nil if that has found none.
+func (s *Snapshot) findLastDeleted() *SnapshotVersion {
+	index := slices.IndexFunc(s.Versions, func(version SnapshotVersion) bool {
+		return s.IsTrashed(&version) && s.DeletionOrder <= (&video.Record{Generation: version.CommitOrder}).GetMaxPlacementOrder()
+	})
+	if index < 0 {
+		return nil
+	}
+	return &s.Versions[index]
 }
 
 // IsTrashed takes one of Versions.
