@@ -1,6 +1,6 @@
 # Four dead servers stall a small fleet with long films
 
-Open. The README lists it as `small_items`. P4 covers one paused server of each set, and the videos stay readable.
+Open. KNOWN_ISSUES.md lists it as `small_items`. P4 covers one paused server of each set, and the videos stay readable.
 
 **Found by** the fault benchmarks; see [outage-relief](../outage-relief.md).
 
@@ -26,3 +26,20 @@ Only a reserve for four failures would, which here is at least 46% of these view
 | 0.4 | 4.4, 0, 0% |
 | 0.3 | 0, 0, 0 |
 | 0.65, on equal servers | 0, 0, 0 |
+
+**Attempts before the failure.** Uploads favor fast servers, so most videos lose all four. Two changes were prototyped in the simulator, on seeds 1 to 3.
+
+| Variant | Stall ratio | Efficiency without a fault, at a load of 0.9 |
+| --- | --- | --- |
+| Upload weights in proportion to speed, as now | 18.5, 4.1, 10.5% | 0.88, 0.90, 0.88 |
+| To its square root | 8.9, 1.1, 0% | 0.88, 0.88, 0.88 |
+| Equal weights | 14.6, 3.8, 0% | 0.80, 0.78, 0.85 |
+| 9 extra copies of whole fragments exist from the start | 0, 0, 0 | 0.90, 0.91, 0.89 |
+
+No weighting ends the stalls. The copies do: each duplicates the most watched fragment of the server that would be busiest if every video needed all its servers.
+They were placed by the simulator, and the planner does not make them, for two reasons:
+
+- They take 4.7% of the stored bytes, which is the whole budget of the copies for crowds.
+- A copy of a two-hour film takes 1,800 reads of a server that has 25 a second. The test kills the servers 35 s after the first viewer, so no planner could have finished one.
+
+Standing copies for popular videos would therefore narrow this bug to a cluster's first minutes, at that price. On hard disks, read replicas are such copies; this fleet has none.
