@@ -61,9 +61,15 @@ These are simulated, on seed 1 of `TestAdmittedStreamsSurviveSeeksBeyondTheReser
 | The gateway holds a seek for 3 s; 7 s | 6.2%; 1.9% | 195; 193 | 6.5, 14 s; 8.0, 30 s |
 | The deadline is 6 s; 10 s; 16 s later | 0.9%; 0; 0 | 204; 198; 193 | 6.3, 9.9 s; 8.9, 11.4 s; 9.9, 22 s |
 | 10 s by the shedding level alone, with slow filling | 0 | 202 | 8.8, 11.1 s |
-| **The same, as far as segments are late** | 0.3% | 205 | 6.4, 12.2 s |
+| The same, as far as segments are late | 0.3% | 205 | 6.4, 12.2 s |
+| **The same, except for the repetition of a request**; seeds 1 to 3 | 0.3% each | 204, 216, 216; before: 197, 210, 210 | 6.9 to 8.0, 12 s |
+
+A stalled player with CMCD reports no buffer when it repeats a request, and the first version took that for a seek.
 
 The shedding level alone was rejected because of five times the seeks, which buffers cover: it raised their median from 0.4 to 3.0 s for no gain. The chosen rule leaves that case unchanged.
+
+On processes, the same workload ran once with each build, side by side and before the rule on repetitions, for 7 minutes. The stall ratio fell from 4.3% to 0.34%, and the p99 seek rose from 6.4 to 10.8 s.
+245 and 223 viewers played, of 279 and 268 that were admitted. Both runs fail the scenario's limit on requests of over 10 s.
 
 **Cost.** The disks gain little time, so part of the waiting moves from stalls to the seeks that cause it. The efficiency of the simulator's 48 random overloads is unchanged, and that of 6 on hard disks went from 0.413 to 0.407.
 
@@ -71,7 +77,7 @@ The shedding level alone was rejected because of five times the seeks, which buf
 
 | Change | Stall ratio before | After |
 | --- | --- | --- |
-| A seek every 10 s | 17% | 4.7%; 3.1% with 14 s instead of 10 |
+| A seek every 10 s | 17% | 6.9% |
 | A rendition switch every 6 s instead of 2 minutes | 19% | 21% |
 
 A switch has no request that could wait, because its viewer is playing. The simulator lacks the gateways' [forecast of switches](../switch-forecast.md), so it probably overstates that case.

@@ -44,3 +44,12 @@ func TestFrequentSeeksOpenFewWindows(t *testing.T) {
 		require.False(t, advanceStream(&stream, 199*intervalSeconds, 199*1000+4, cmcd.Data{Startup: true}).IsFrequentSeek, "the next segment opens a window")
 	}
 }
+
+func TestRetryOfAStalledViewerIsNoSeek(t *testing.T) {
+	var stream Stream
+	stalled := cmcd.Data{HasDeadline: true}
+	require.False(t, advanceStream(&stream, 0, 400, stalled).IsSeek, "the stream may be starting")
+	require.False(t, advanceStream(&stream, 4, 404, stalled).IsSeek)
+	require.False(t, advanceStream(&stream, 15, 404, stalled).IsSeek)
+	require.True(t, advanceStream(&stream, 16, 800, stalled).IsSeek)
+}

@@ -111,6 +111,7 @@ func (s *Stream) RecordStart(now time.Time) { s.startedAt = now }
 // Advance records a request and returns its timing.
 func (s *Stream) Advance(request Request, now time.Time) Timing {
 	s.renditions |= 1 << (request.Rendition & 63)
+	isRetry := s.findCursor(request.Start+request.Duration) >= 0
 	isInOrder, isRepeated := s.moveCursor(request), s.renditions == 1 && s.first <= request.Start && request.Start < s.end
 	slack, isSeek := s.inferSlack(request, isInOrder, now)
 	switch report := request.Report; {
@@ -132,7 +133,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 			s.segmentTokens.refilledAt = now.Add(maxBurst/maxSpeed + excessPenalty)
 		}
 	} else if isJump {
-		timing.IsSeek = !s.origin.IsZero()
+		timing.IsSeek = !s.origin.IsZero() && !isRetry
 		timing.IsFrequentSeek = !s.seekWindowTokens.addDebt(seekWindowInterval, maxSeekWindowBurst*seekWindowInterval, now)
 	}
 	s.isScrubbing = s.isScrubbing && request.Rendition != 0
@@ -171,11 +172,16 @@ func (s *Stream) RecordPictureRead(now time.Time) Timing {
 	return newExcessTiming(now)
 }
 
+// findCursor returns the index of the track whose last segment ends at position, or -1.
+func (s *Stream) findCursor(position time.Duration) int {
+	return slices.IndexFunc(s.cursors[:], func(cursor time.Duration) bool {
+		return cursor > 0 && (cursor-position).Abs() < positionTolerance
+	})
+}
+
 // moveCursor reports whether the request continues one of the stream's tracks.
 func (s *Stream) moveCursor(request Request) (isInOrder bool) {
-	track := slices.IndexFunc(s.cursors[:], func(cursor time.Duration) bool {
-		return cursor > 0 && (cursor-request.Start).Abs() < positionTolerance
-	})
+	track := s.findCursor(request.Start)
 	if isInOrder = track >= 0; !isInOrder {
 		track = len(s.cursors) - 1
 	}
