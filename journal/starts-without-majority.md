@@ -23,8 +23,8 @@ Only the last was built. The figures of the others are calculated for 1,800 node
 - A marker carries the revision of its commit, and a node keeps the highest for each of its last 32,768 to 65,536 videos. Memory suffices: a storage node can start only while a majority exists, so in an outage it is older than the member's state. One that is younger does not count.
 - The member reports when it last knew that it had every commit. The age limits the lease, and selects the nodes that count.
 - With more than 32 nodes, only removals had reached their range. Now every write except a first upload does, before any reader sees it. It costs up to 41 calls instead of 24, and an overwrite or a hide stays pending while over 27 undrained nodes of its range are down.
-  Drained nodes are left out, because a test with 29 of 41 nodes drained and stopped had shown that uploads must not wait for them. A node that has been drained in its process's life therefore never counts for a range.
-- A gateway's own last read has a revision and an age too, so the same proof covers an outage of all members, for the videos that it has read.
+  Drained nodes are left out, because a test with 29 of 41 nodes drained and stopped had shown that uploads must not wait for them. A node therefore counts for a range only [from 20 s after its undrain](bugs/undrained_nodes_stop_starts_without_majority.md).
+- A gateway's own last read has a revision and an age too, so the same proof covers an outage of all members, for the videos that it has read. It [renews those reads](bugs/storage_restart_stops_starts_without_members.md) while the members answer.
 - Failing early needs positive evidence, because an election or a slow disk must not fail a write. A serializable read needs neither a leader nor a disk, so it tells a dead majority from a busy one. Fixed silences of 3 s and 5 s were considered: the first fails writes on a slow disk, and the second misses the target for paused members.
 
 ## What remains
