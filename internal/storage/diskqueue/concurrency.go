@@ -25,19 +25,22 @@ const (
 	// A hard disk transfers positioningBytes in the time of one positioning. Read times are compared
 	// for each such unit, since those of a manifest and a window differ tenfold.
 	positioningBytes = 2 << 20
-	// maxConcurrencySample limits the effect of a hiccup, for each running operation.
+	// maxConcurrencySample limits the effect of a slow read. Only one that may have waited for others counts for more.
 	maxConcurrencySample = 200 * time.Millisecond
-	serialReadCount      = 64
+	// In a hiccup no read ends for that long, and for hiccupFactor times the usual interval. The reads that it delays are ignored.
+	hiccupFactor    = 8
+	serialReadCount = 64
 )
 
 // concurrencyDetector finds out whether a real disk serves one operation at a time. Concurrent
 // operations then wait inside it, where no deadline applies, and their times say nothing about its speed.
 // The kernel's rotational flag does not tell, because virtual disks and arrays set it too.
 type concurrencyDetector struct {
-	isSerial           bool
-	single, concurrent movingAverage // of seconds for each positioning
-	seekShare          movingAverage // 1 for each single read that took minSeekTime, and otherwise 0
-	probedAt           time.Duration
+	isSerial                bool
+	single, concurrent      movingAverage // of seconds for each positioning
+	seekShare               movingAverage // 1 for each single read that took minSeekTime, and otherwise 0
+	exclusive               movingAverage // of the argument of detectHiccup
+	probedAt, hiccupEndedAt time.Duration
 	// serialReads has the latest reads without the time that they overlapped with earlier ones, which ended at readEndedAt.
 	serialReads *ring.Buffer[serialRead]
 	readEndedAt time.Duration
@@ -55,20 +58,40 @@ func newConcurrencyDetector() *concurrencyDetector {
 // addRead records a read that started with runningCount operations in progress, including itself.
 // It returns how long the read has waited inside the disk, if that is serial.
 func (c *concurrencyDetector) addRead(runningCount int, read sample, endedAt time.Duration) (wait time.Duration) {
-	seconds := min(read.time.Seconds()/(1+float64(read.bytes)/positioningBytes), float64(runningCount)*maxConcurrencySample.Seconds())
-	if runningCount >= minConcurrentCount {
-		c.concurrent.addValue(seconds)
-	} else if runningCount == 1 {
-		c.single.addValue(seconds)
-		c.seekShare.addValue(math.Floor(min(1, seconds/minSeekTime.Seconds())))
+	startedAt, positioningCount := endedAt-read.time, 1+float64(read.bytes)/positioningBytes
+	wait = max(0, min(c.readEndedAt-startedAt, read.time))
+	if c.detectHiccup((read.time - wait).Seconds() / positioningCount) {
+		c.hiccupEndedAt = endedAt
 	}
-	wait = max(0, min(c.readEndedAt-(endedAt-read.time), read.time))
+	if startedAt >= c.hiccupEndedAt {
+		c.addSample(runningCount, read.time.Seconds()/positioningCount)
+	}
 	read.time, c.readEndedAt = read.time-wait, max(c.readEndedAt, endedAt)
 	c.serialReads.Add(serialRead{read, endedAt - read.time})
 	if !c.isSerial {
 		return 0
 	}
 	return wait
+}
+
+// detectHiccup takes the time for which a read has run since the previous one ended. No queue in the disk prolongs that.
+func (c *concurrencyDetector) detectHiccup(seconds float64) bool {
+	maxSeconds := max(maxConcurrencySample.Seconds(), hiccupFactor*c.exclusive.mean)
+	c.exclusive.addValue(min(seconds, maxSeconds))
+	return seconds > maxSeconds
+}
+
+func (c *concurrencyDetector) addSample(runningCount int, seconds float64) {
+	maxSeconds := float64(runningCount) * maxConcurrencySample.Seconds()
+	if runningCount >= minConcurrentCount && c.single.count >= minSeekSamples {
+		maxSeconds = min(maxSeconds, max(maxConcurrencySample.Seconds(), float64(serialSlowdown*runningCount)*c.single.mean))
+	}
+	if seconds = min(seconds, maxSeconds); runningCount >= minConcurrentCount {
+		c.concurrent.addValue(seconds)
+	} else if runningCount == 1 {
+		c.single.addValue(seconds)
+		c.seekShare.addValue(math.Floor(min(1, seconds/minSeekTime.Seconds())))
+	}
 }
 
 // isProbing reports whether the disk only counts as serial for lack of concurrent reads.

@@ -105,3 +105,44 @@ func TestResetDiskFreesStuckChannels(t *testing.T) {
 		require.NoError(t, queue.Run(t.Context(), Operation{Class: Background}, func(*Access) {}))
 	})
 }
+
+func TestHiccupsLeaveADiskItsChannels(t *testing.T) {
+	const readTime, hiccupTime = 12 * time.Millisecond, 1950 * time.Millisecond // It ends just before a measurement.
+	for name, test := range map[string]struct {
+		headCount, singleCount, expectedChannels int
+		stallsHalf                               bool
+	}{
+		"array":                 {8, 40, parallelChannels, false},
+		"array without pause":   {8, 0, parallelChannels, false},
+		"array with slow heads": {8, 40, parallelChannels, true},
+		"hard disk":             {1, 40, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				queue, heads := New(1, 0), make(chan struct{}, test.headCount)
+				var stalledReadCount atomic.Int64
+				task := func() {
+					heads <- struct{}{}
+					if stalledReadCount.Add(-1) >= 0 {
+						time.Sleep(hiccupTime)
+					}
+					time.Sleep(readTime)
+					<-heads
+				}
+				for range test.singleCount {
+					require.NoError(t, queue.Run(t.Context(), Operation{}, func(*Access) { task() }))
+				}
+				startLoad(t, queue, [classCount]int{16}, callbackTask{execute: task})
+				measureFor(queue, 5)
+				for range 5 {
+					if stalledReadCount.Store(int64(test.headCount)); test.stallsHalf {
+						stalledReadCount.Store(4)
+					}
+					for range 4 {
+						require.Equal(t, test.expectedChannels, measureFor(queue, 1).Model.Positioning.Channels)
+					}
+				}
+			})
+		})
+	}
+}
