@@ -235,15 +235,22 @@ func (u *upload) abort(ctx context.Context) {
 	}
 }
 
+// resolveOutcome repeats transaction while the catalog is unavailable. After timeout, its error has the last cause.
 func resolveOutcome(ctx context.Context, timeout time.Duration, transaction func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var cause error
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := transaction(ctx)
 		if err != nil && !errors.Is(err, kv.ErrUnavailable) {
 			err = backoff.Permanent(err)
+		} else if ctx.Err() == nil || cause == nil { // An attempt that the timeout ends names no cause.
+			cause = err
 		}
 		return struct{}{}, err
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)))
+	if cause != nil && errors.Is(err, context.DeadlineExceeded) {
+		return cause
+	}
 	return err
 }
