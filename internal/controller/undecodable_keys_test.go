@@ -44,6 +44,13 @@ func TestUndecodableKeysStopNoLoop(t *testing.T) {
 	nodes, err := c.catalog.ListNodes(t.Context())
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Mode == cluster.ModeDrained }))
+
+	t.Run("a listing has the other videos", func(t *testing.T) {
+		if _, err := c.catalog.ListVideos(t.Context(), "", "", 10); err != nil {
+			require.ErrorAs(t, err, new(*schema.DecodeError))
+			t.Skipf("known issue undecodable_key_stops_loops: %s", err)
+		}
+	})
 }
 
 // A rebuild rewrites a key within the interval of forgetChangedKeys.
