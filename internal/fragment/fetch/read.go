@@ -66,15 +66,11 @@ func (r *Reader) ReadManifest(ctx context.Context, placement *video.Placement, p
 
 // ReadObject returns one object, verified against the manifest. The caller must release it.
 func (r *Reader) ReadObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority) (*buffer.Buffer, error) {
-	return r.readObject(ctx, placement, layout, objectIndex, priority, 0)
-}
-
-func (r *Reader) readObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority, suspected selection.FragmentSet) (*buffer.Buffer, error) {
 	if err := layout.checkIndex(placement, objectIndex); err != nil {
 		return nil, err
 	}
 	operation := r.startBlockOperation(placement, layout, objectIndex, priority)
-	operation.suspected = suspected
+	operation.suspected = priority.Suspected
 	return operation.readObject(ctx, layout.Manifest.Objects[objectIndex])
 }
 
@@ -94,15 +90,13 @@ func (o *operation) readObject(ctx context.Context, expected manifest.Object) (*
 // ReadBlock returns one verified block, header included: from a copy of that fragment if a
 // healthy node has one, and otherwise encoded from the object. The caller must release it.
 func (r *Reader) ReadBlock(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, fragment uint8, priority Priority) (*buffer.Buffer, error) {
-	if fragment >= video.TotalFragments {
-		return nil, fmt.Errorf("read block: fragment=%d, expected less than %d", fragment, video.TotalFragments)
-	}
-	block, err := r.copyBlock(ctx, placement, layout, objectIndex, fragment, priority)
+	block, err := r.CopyBlock(ctx, placement, layout, objectIndex, fragment, priority)
 	if !errors.Is(err, ErrUnavailable) {
 		return block, err
 	}
 	// Every healthy copy of the fragment has failed or is late, and would delay this read again.
-	object, err := r.readObject(ctx, placement, layout, objectIndex, priority, 1<<fragment)
+	priority.Suspected = 1 << fragment
+	object, err := r.ReadObject(ctx, placement, layout, objectIndex, priority)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +106,11 @@ func (r *Reader) ReadBlock(ctx context.Context, placement *video.Placement, layo
 	return buffer.Copy(blocks.Block(int(fragment))), nil
 }
 
-func (r *Reader) copyBlock(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, fragment uint8, priority Priority) (*buffer.Buffer, error) {
+// CopyBlock is ReadBlock within the memory of one block. It returns ErrUnavailable unless a healthy node has the fragment.
+func (r *Reader) CopyBlock(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, fragment uint8, priority Priority) (*buffer.Buffer, error) {
+	if fragment >= video.TotalFragments {
+		return nil, fmt.Errorf("read block: fragment=%d, expected less than %d", fragment, video.TotalFragments)
+	}
 	if err := layout.checkIndex(placement, objectIndex); err != nil {
 		return nil, err
 	}

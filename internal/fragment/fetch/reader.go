@@ -55,6 +55,8 @@ type Priority struct {
 	// Source, if set, lets a read that lacks healthy copies continue with a newer placement.
 	Source   PlacementSource
 	Sequence Sequence
+	// Suspected has the fragments that ReadObject avoids, because CopyBlock has just failed for them.
+	Suspected selection.FragmentSet
 	// Work, if set, receives the disk operations of the read, without hedges and replacements.
 	Work *model.DiskWork
 }

@@ -2,6 +2,7 @@ package playback
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/erasure"
@@ -22,15 +23,13 @@ func (s *streamRequest) isSmallRange(slice manifest.Slice) bool {
 // loadSmallRange reads only the data fragments that contain slice. Their block checksums, which
 // cover the version and the position, verify them in place of the object's.
 func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
-	for offset, budgetDeadline := slice.Offset, s.timing.Deadline; offset < slice.Offset+slice.Length; budgetDeadline = segmentcache.ImmediateDeadline {
-		entry, key, outcome, err := s.loadFragment(getFragmentKey(s.object, offset), budgetDeadline)
-		if err != nil {
-			return err
-		}
-		s.appendEntry(entry, key, manifest.Slice{Offset: offset, Length: slice.Offset + slice.Length - offset}, outcome)
-		offset = int(key.Offset + key.Length)
+	offset, end := slice.Offset, slice.Offset+slice.Length
+	parts, err := s.loadParts(offset, end)
+	for _, part := range parts {
+		s.appendEntry(part.entry, part.key, manifest.Slice{Offset: offset, Length: end - offset}, part.outcome)
+		offset = int(part.key.Offset + part.key.Length)
 	}
-	return nil
+	return err
 }
 
 // getFragmentKey returns the key of the data fragment that has the byte at offset of an object.
@@ -41,25 +40,72 @@ func getFragmentKey(object segmentcache.Key, offset int) segmentcache.Key {
 	return key
 }
 
-// loadFragment returns the entry and the key of the selected object if it is cached, and otherwise those of fragment.
-func (s *streamRequest) loadFragment(fragment segmentcache.Key, budgetDeadline time.Time) (*segmentcache.Entry, segmentcache.Key, segmentcache.Outcome, error) {
-	if entry := s.server.Cache.Find(s.object); entry != nil {
-		return entry, s.object, segmentcache.Hit, nil
-	}
-	entry, outcome, err := s.server.Cache.Get(s.request.Context(), fragment, budgetDeadline, func() (*buffer.Buffer, error) { return s.readFragment(fragment) })
-	return entry, fragment, outcome, err
+// objectPart is a data fragment of the selected object, or all of that object.
+type objectPart struct {
+	entry   *segmentcache.Entry
+	key     segmentcache.Key
+	outcome segmentcache.Outcome
 }
 
-// readFragment adds its disk work to that of the request's earlier fragments.
-func (s *streamRequest) readFragment(key segmentcache.Key) (*buffer.Buffer, error) {
-	var work model.DiskWork
-	fragment := uint8(int(key.Offset) / erasure.FragmentSize(int(s.object.Length)))
-	block, err := s.server.Versions.ReadBlock(s.request.Context(), s.version, int(key.Index), fragment, fetch.Priority{Deadline: s.timing.Deadline, Work: &work})
-	work.Operations, work.Bytes, work.WindowLength = work.Operations+s.work.Operations, work.Bytes+s.work.Bytes, max(work.WindowLength, s.work.WindowLength)
-	work.Delay = cmp.Or(work.Delay, s.work.Delay)
-	if s.work = work; err != nil {
+// loadParts returns the parts that cover the bytes from offset to end, whose entries the caller must release.
+func (s *streamRequest) loadParts(offset, end int) (parts []objectPart, _ error) {
+	for budgetDeadline := s.timing.Deadline; offset < end; budgetDeadline = segmentcache.ImmediateDeadline {
+		fragment := getFragmentKey(s.object, offset)
+		part, err := s.loadFragment(fragment, budgetDeadline)
+		if err != nil {
+			for _, loaded := range parts {
+				loaded.entry.Release()
+			}
+			if errors.Is(err, fetch.ErrUnavailable) {
+				return s.decodeObject(fragment)
+			}
+			return nil, err
+		}
+		parts, offset = append(parts, part), int(part.key.Offset+part.key.Length)
+	}
+	return parts, nil
+}
+
+// loadFragment returns the selected object if it is cached, and otherwise fragment.
+func (s *streamRequest) loadFragment(fragment segmentcache.Key, budgetDeadline time.Time) (objectPart, error) {
+	if entry := s.server.Cache.Find(s.object); entry != nil {
+		return objectPart{entry, s.object, segmentcache.Hit}, nil
+	}
+	entry, outcome, err := s.server.Cache.Get(s.request.Context(), fragment, budgetDeadline, func() (*buffer.Buffer, error) { return s.readFragment(fragment) })
+	return objectPart{entry, fragment, outcome}, err
+}
+
+func (s *streamRequest) readFragment(fragment segmentcache.Key) (*buffer.Buffer, error) {
+	priority := fetch.Priority{Deadline: s.timing.Deadline, Work: new(model.DiskWork)}
+	defer s.addWork(priority.Work)
+	block, err := s.server.Versions.CopyBlock(s.request.Context(), s.version, int(fragment.Index), s.getFragmentIndex(fragment), priority)
+	if err != nil {
 		return nil, err
 	}
 	defer block.Release()
-	return buffer.Copy(block.Bytes()[erasure.BlockHeaderSize:][:key.Length]), nil
+	return buffer.Copy(block.Bytes()[erasure.BlockHeaderSize:][:fragment.Length]), nil
+}
+
+// decodeObject replaces a fragment that has no healthy copy. It waits for the memory of the whole object, and reads nothing ahead.
+func (s *streamRequest) decodeObject(unavailable segmentcache.Key) ([]objectPart, error) {
+	priority := fetch.Priority{Deadline: s.timing.Deadline, Suspected: 1 << s.getFragmentIndex(unavailable), Work: new(model.DiskWork)}
+	defer s.addWork(priority.Work)
+	entry, outcome, err := s.server.Cache.Get(s.request.Context(), s.object, s.timing.Deadline, func() (*buffer.Buffer, error) {
+		return s.server.Versions.ReadObject(s.request.Context(), s.version, int(s.object.Index), priority)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return []objectPart{{entry, s.object, outcome}}, nil
+}
+
+func (s *streamRequest) getFragmentIndex(fragment segmentcache.Key) uint8 {
+	return uint8(int(fragment.Offset) / erasure.FragmentSize(int(s.object.Length)))
+}
+
+// addWork adds the disk work of one read to that of the request's earlier ones.
+func (s *streamRequest) addWork(work *model.DiskWork) {
+	work.Operations, work.Bytes, work.WindowLength = work.Operations+s.work.Operations, work.Bytes+s.work.Bytes, max(work.WindowLength, s.work.WindowLength)
+	work.Delay = cmp.Or(work.Delay, s.work.Delay)
+	s.work = *work
 }

@@ -67,12 +67,13 @@ func (s *streamRequest) deriveContent() ([]byte, error) {
 // appendFragment appends the bytes of the selected object from offset to end, or to the end of their fragment.
 func (s *streamRequest) appendFragment(data []byte, offset, end int) ([]byte, error) {
 	fragment := getFragmentKey(s.object, offset)
-	entry, key, outcome, err := s.loadFragment(fragment, s.timing.Deadline)
+	parts, err := s.loadParts(offset, offset+1)
 	if err != nil {
 		return nil, err
 	}
+	entry, key := parts[0].entry, parts[0].key
 	defer entry.Release()
-	s.server.metrics.cacheOutcomes[outcome].Inc()
+	s.server.metrics.cacheOutcomes[parts[0].outcome].Inc()
 	return append(data, entry.Bytes()[offset-int(key.Offset):min(end, int(fragment.Offset+fragment.Length))-int(key.Offset)]...), nil
 }
 

@@ -25,14 +25,12 @@ func (t *Table) ReadObject(ctx context.Context, version *Version, index int, pri
 	return object, nil
 }
 
-// ReadBlock returns one verified block of an object, which the caller must release.
-func (t *Table) ReadBlock(ctx context.Context, version *Version, index int, fragment uint8, priority fetch.Priority) (*buffer.Buffer, error) {
+// CopyBlock returns one verified block of an object, which the caller must release. After fetch.ErrUnavailable, ReadObject may succeed.
+func (t *Table) CopyBlock(ctx context.Context, version *Version, index int, fragment uint8, priority fetch.Priority) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
 	defer cancel()
 	priority.Source = version
-	return readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return t.reader.ReadBlock(ctx, placement, version.Layout, index, fragment, priority)
-	})
+	return t.reader.CopyBlock(ctx, version.GetPlacement(), version.Layout, index, fragment, priority)
 }
 
 // readWithRefresh repeats a read that found too few fragments for as long as the catalog has a
