@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	minMemoryBytes        = 128 << 20
+	minMemoryBytes = 128 << 20
+	// On a small gateway, the open versions get up to a quarter of the memory to reach minVersionMemoryBytes.
 	minVersionMemoryBytes = 128 << 20
 	// Uploads and downloads are limited by processors and networks beyond these sizes.
 	maxUploadMemoryBytes   = 1 << 30
@@ -38,7 +39,7 @@ func divideMemory(config *Config) memoryLimits {
 	return memoryLimits{
 		reading: working * 3 / 8, sending: response.Limits{MemoryBytes: working / 8, SlowMemoryBytes: working / 64},
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
-		versions: max(working*3/32, minVersionMemoryBytes), mpds: working / 32, bodies: working / 32,
+		versions: max(working*3/32, min(working/4, minVersionMemoryBytes)), mpds: working / 32, bodies: working / 32,
 	}
 }
 

@@ -9,6 +9,13 @@ import (
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 )
 
+func TestVersionsFitIntoASmallBudget(t *testing.T) {
+	for _, memoryBytes := range []bytesize.Size{minMemoryBytes, 256 << 20, 1 << 30} {
+		limits := divideMemory(&Config{MemoryBytes: memoryBytes, CacheBytes: new(memoryBytes / 2)})
+		require.LessOrEqual(t, limits.versions+limits.reading+limits.sending.MemoryBytes, int64(memoryBytes/2)*3/4, "memory_bytes=%d", memoryBytes)
+	}
+}
+
 // The figures are those of docs/deployment.md.
 func TestDocumentedSizingHoldsTheManifestsOfAllViewers(t *testing.T) {
 	const viewerCount, ladderBytes, workingBytes = 2650, 550_000, 8e9

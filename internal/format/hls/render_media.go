@@ -37,8 +37,10 @@ func appendThousandths(text []byte, value int64) []byte {
 	return append(text, '.', byte('0'+value/100%10), byte('0'+value/10%10), byte('0'+value%10))
 }
 
+func estimatePlaylistBytes(segmentCount int) int { return 160 + 25*segmentCount }
+
 func newMediaPlaylist(version int, longest time.Duration, segmentCount int) []byte {
-	return fmt.Appendf(make([]byte, 0, 160+25*segmentCount), "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n",
+	return fmt.Appendf(make([]byte, 0, estimatePlaylistBytes(segmentCount)), "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n",
 		version, int(computeTargetDuration(longest)/time.Second))
 }
 

@@ -44,6 +44,8 @@ type Resource struct {
 	Rendition   int
 	// Start and Duration are the playback interval of a segment.
 	Start, Duration time.Duration
+	// UnrenderedBytes is about the size of a generated playlist that Locate has left out of Body, and otherwise 0.
+	UnrenderedBytes int
 
 	parts []manifest.FilePart // parallel to Slices, for a file of a package
 }
@@ -64,7 +66,9 @@ func (r *Resource) SelectRange(offset, length int64) Resource {
 	selected := *r
 	selected.Slices, selected.parts = nil, nil
 	position, end := int64(len(r.Body)), offset+length
-	selected.Body = r.Body[min(offset, position):min(end, position)]
+	if selected.Body = nil; offset < position { // An empty slice would keep the body in memory.
+		selected.Body = r.Body[offset:min(end, position)]
+	}
 	for i, slice := range r.Slices {
 		first, last := max(offset, position), min(end, position+int64(slice.Length))
 		if first < last {
@@ -98,6 +102,20 @@ func (r *Resource) setIntervalFromParts() {
 // RenderMultivariant. The result is the same for all viewers. A segment costs one small
 // allocation; a media playlist is rendered on every call.
 func Resolve(m *manifest.Manifest, relativePath string) (Resource, bool) {
+	resource, found := Locate(m, relativePath)
+	resource.Render(m)
+	return resource, found
+}
+
+// Render completes a result of Locate for m.
+func (r *Resource) Render(m *manifest.Manifest) {
+	if r.UnrenderedBytes > 0 {
+		r.Body, r.UnrenderedBytes = renderMediaPlaylist(m, r.Rendition), 0
+	}
+}
+
+// Locate is Resolve without the rendering of a playlist, so that the caller can reserve its memory first.
+func Locate(m *manifest.Manifest, relativePath string) (Resource, bool) {
 	if m.Package != nil {
 		return resolveFile(m.Package, relativePath)
 	}
@@ -111,7 +129,7 @@ func Resolve(m *manifest.Manifest, relativePath string) (Resource, bool) {
 	resource := Resource{ContentType: contentType, Rendition: renditionIndex}
 	switch {
 	case name == mediaPlaylistName:
-		resource.Kind, resource.ContentType, resource.Body = KindPlaylist, PlaylistContentType, renderMediaPlaylist(m, renditionIndex)
+		resource.Kind, resource.ContentType, resource.UnrenderedBytes = KindPlaylist, PlaylistContentType, estimatePlaylistBytes(m.CountSegments(renditionIndex))
 	case name == initSegmentName && rendition.Init.Length > 0:
 		resource.Kind, resource.Slices = KindInit, []manifest.Slice{rendition.Init}
 	default:

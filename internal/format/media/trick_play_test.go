@@ -23,6 +23,7 @@ import (
 func (s *storedVideo) deriveResource(t *testing.T, resourcePath string, maxBytes int) ([]byte, error) {
 	require.True(t, trickplay.IsDerivedPath(s.Manifest, resourcePath), resourcePath)
 	source, found := trickplay.ResolveSource(s.Manifest, resourcePath)
+	source.Render(s.Manifest)
 	require.True(t, found, resourcePath)
 	content := s.readResource(source)
 	return trickplay.Derive(s.Manifest, resourcePath, &source, func(minBytes int) ([]byte, error) { return content[:min(minBytes, maxBytes, len(content))], nil })

@@ -74,7 +74,7 @@ func IsDerivedPath(m *manifest.Manifest, resourcePath string) bool {
 		(m.Package == nil || manifest.GetTrackHash(resourcePath) != "")
 }
 
-// ResolveSource returns the media playlist or the segment from which the resource at resourcePath is derived.
+// ResolveSource returns the media playlist or the segment from which the resource at resourcePath is derived, as hls.Locate does.
 func ResolveSource(m *manifest.Manifest, resourcePath string) (source hls.Resource, found bool) {
 	directory, name := path.Split(resourcePath)
 	name, hasPrefix := strings.CutPrefix(name, namePrefix)
@@ -82,7 +82,7 @@ func ResolveSource(m *manifest.Manifest, resourcePath string) (source hls.Resour
 		return source, false
 	}
 	if source, found = resolveFinalPicture(m, resourcePath); !found {
-		source, found = hls.Resolve(m, directory+name)
+		source, found = hls.Locate(m, directory+name)
 	}
 	return source, found && (source.Kind == hls.KindPlaylist || source.Kind == hls.KindSegment)
 }

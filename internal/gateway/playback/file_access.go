@@ -42,9 +42,9 @@ func newFileAccess(store *catalog.Catalog, table *versions.Table) *fileAccess {
 	}
 }
 
-// resolve is hls.Resolve for a viewer, to whom a hidden file does not exist. For trick play it returns the source.
+// resolve is hls.Locate for a viewer, to whom a hidden file does not exist. For trick play it returns the source.
 func (a *fileAccess) resolve(ctx context.Context, version *versions.Version, resourcePath string) (resource hls.Resource, err error) {
-	resource, found := hls.Resolve(version.Layout.Manifest, resourcePath)
+	resource, found := hls.Locate(version.Layout.Manifest, resourcePath)
 	if !found && trickplay.IsDerivedPath(version.Layout.Manifest, resourcePath) {
 		resource, found = trickplay.ResolveSource(version.Layout.Manifest, resourcePath)
 	} else if found && resource.Kind == hls.KindOther {

@@ -197,6 +197,6 @@ func isRelayable(resource *hls.Resource, offset, length int64) bool {
 // isCachedForCrowd reports whether a resource is popular in this gateway's cache. The owner of the
 // stream could then save nothing.
 func (s *Server) isCachedForCrowd(version *versions.Version, resourcePath string) bool {
-	resource, _ := hls.Resolve(version.Layout.Manifest, resourcePath)
+	resource, _ := hls.Locate(version.Layout.Manifest, resourcePath)
 	return len(resource.Slices) == 1 && s.Cache.IsPopular(getObjectKey(version, resource.Slices[0].Object))
 }

@@ -61,6 +61,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 	s.metrics.starts.Inc()
 
 	body := s.Sender.NewBody()
+	defer body.Release()
 	for _, piece := range pieces {
 		body.AppendBytes(piece)
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/sovira/vodstore/internal/model"
 )
 
+// trickPlayCopyCount is the number of copies that the conversion of a playlist makes.
+const trickPlayCopyCount = 4
+
 // streamRequest is one request of a running stream. Its state is here and not in stack frames: a
 // request that waits with under 3.2 KiB of frames has a stack of 8 KiB, not 16 (journal/gateway-memory.md).
 type streamRequest struct {
@@ -37,9 +40,14 @@ type streamRequest struct {
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	defer s.body.Release()
+	s.version.Hold()
+	defer s.version.EndHold()
 	s.header = writer.Header()
 	if s.isForwarded {
 		defer s.cancelWhenCutOff()()
+	}
+	if err := s.renderPlaylist(); err != nil {
+		return err
 	}
 	if s.isTrickPlay {
 		return s.serveTrickPlay(writer)
@@ -47,9 +55,28 @@ func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	return s.serveStored(writer)
 }
 
+// renderPlaylist waits for the memory of a long playlist, like a read. It does nothing for other resources.
+func (s *streamRequest) renderPlaylist() error {
+	byteCount := s.resource.UnrenderedBytes
+	if s.isTrickPlay && s.resource.Kind == hls.KindPlaylist && len(s.resource.Slices) == 0 {
+		byteCount = trickPlayCopyCount * (byteCount + len(s.resource.Body))
+	}
+	if byteCount >= response.MinBoundedBytes {
+		reservation, err := s.server.Cache.Reserve(s.request.Context(), byteCount)
+		if err != nil {
+			return err
+		}
+		s.body.AppendSlice(reservation, 0, 0)
+	}
+	s.resource.Render(s.version.Layout.Manifest)
+	return nil
+}
+
 func (s *streamRequest) serveStored(writer http.ResponseWriter) error {
-	isCompressed := s.resource.Kind == hls.KindPlaylist && len(s.resource.Slices) <= 1 && response.NegotiateGzip(writer.Header(), s.request, s.resource.Size())
-	if !isCompressed && (len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0) {
+	isPlaylist := s.resource.Kind == hls.KindPlaylist
+	isCompressed := isPlaylist && len(s.resource.Slices) <= 1 && response.NegotiateGzip(writer.Header(), s.request, s.resource.Size())
+	isLoadedWhole := isCompressed || isPlaylist && len(s.resource.Slices) == 0
+	if !isLoadedWhole && (len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0) {
 		// These may need only a part of the resource, or none.
 		return s.serveBySlice(writer)
 	}
@@ -66,14 +93,14 @@ func (s *streamRequest) serveStored(writer http.ResponseWriter) error {
 // serveBySlice loads only the slices that the response needs, one at a time. In a packaged directory,
 // a file that playlists address by byte range has one slice for each segment of a whole rendition.
 func (s *streamRequest) serveBySlice(writer http.ResponseWriter) error {
-	whole := s.resource
-	return response.ServeRange(writer, s.request, whole.Size(), func(writer http.ResponseWriter, offset, length int64) error {
-		if s.isForwarded && !isRelayable(&whole, offset, length) {
+	return response.ServeRange(writer, s.request, s.resource.Size(), func(writer http.ResponseWriter, first, length int64) error {
+		if s.isForwarded && !isRelayable(&s.resource, first, length) {
 			return forwarding.ErrDeclined // The sender would have to hold all slices.
 		}
-		for end := offset + length; offset < end; {
-			sliceEnd := min(findSliceEnd(&whole, offset), end)
-			s.resource = whole.SelectRange(offset, sliceEnd-offset)
+		requested := s.resource.SelectRange(first, length) // The file's other slices must not stay in memory.
+		for offset := int64(0); offset < length; {
+			sliceEnd := min(findSliceEnd(&requested, offset), length)
+			s.resource = requested.SelectRange(offset, sliceEnd-offset)
 			if err := s.load(); err != nil {
 				return err
 			}
@@ -104,6 +131,7 @@ func (s *streamRequest) load() (err error) {
 	}
 	defer s.endLoad()
 	s.body.AppendBytes(s.resource.Body)
+	s.resource.Body = nil
 	for _, slice := range s.resource.Slices {
 		if err := s.loadSlice(slice); err != nil {
 			return err

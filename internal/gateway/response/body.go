@@ -8,21 +8,38 @@ import (
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
+// MinBoundedBytes is the size from which generated content needs a bound. Less fits into the memory of a connection.
+const MinBoundedBytes = 16 << 10
+
 var acceptRanges = []string{"bytes"}
 
-// Body is a response assembled from parts of cache entries.
+// Body is a response assembled from parts of cache entries, and from other bytes.
 type Body struct {
 	sender  *Sender
 	parts   [][]byte
 	entries []*segmentcache.Entry
 	size    int
+	// heapBytes is the memory of the parts that belong to no entry.
+	heapBytes int
 }
 
 // GetSize returns the length of the body.
 func (b *Body) GetSize() int { return b.size }
 
-// AppendBytes appends part without copying it.
+// AppendBytes appends part without copying it. The caller must keep no reference to it, or a spill would free nothing.
 func (b *Body) AppendBytes(part []byte) {
+	b.addHeapBytes(len(part))
+	b.appendPart(part)
+}
+
+func (b *Body) addHeapBytes(byteCount int) {
+	if byteCount != 0 {
+		b.heapBytes += byteCount
+		b.sender.sendingBytes.Add(int64(byteCount))
+	}
+}
+
+func (b *Body) appendPart(part []byte) {
 	if len(part) > 0 {
 		b.parts = append(b.parts, part)
 		b.size += len(part)
@@ -38,7 +55,7 @@ func (b *Body) AppendSlice(entry *segmentcache.Entry, offset, length int) {
 	if entry.Senders.Add(1) == 1 {
 		b.sender.sendingBytes.Add(int64(len(entry.Bytes())))
 	}
-	b.AppendBytes(entry.Bytes()[offset : offset+length])
+	b.appendPart(entry.Bytes()[offset : offset+length])
 }
 
 // Release empties the body.
@@ -49,7 +66,13 @@ func (b *Body) Release() {
 		}
 		entry.Release()
 	}
-	b.entries, b.parts, b.size = nil, nil, 0
+	b.entries = nil
+	b.removeParts()
+}
+
+func (b *Body) removeParts() {
+	b.addHeapBytes(-b.heapBytes)
+	b.parts, b.size = nil, 0
 }
 
 // selectRange drops the bytes outside a range.
@@ -59,13 +82,13 @@ func (b *Body) selectRange(offset, length int) {
 	for _, part := range parts {
 		skipped := min(offset, len(part))
 		offset, part = offset-skipped, part[skipped:]
-		b.AppendBytes(part[:min(len(part), length-b.size)])
+		b.appendPart(part[:min(len(part), length-b.size)])
 	}
 }
 
-// Send answers request, honouring Range and conditional headers.
+// Send answers request, honouring HEAD, Range and conditional headers.
 func (b *Body) Send(writer http.ResponseWriter, request *http.Request) {
-	if header := request.Header; len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
+	if header := request.Header; request.Method == http.MethodHead || len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
 		_ = b.SendRange(writer, request)
 		return
 	}
@@ -74,7 +97,7 @@ func (b *Body) Send(writer http.ResponseWriter, request *http.Request) {
 	b.Transmit(writer, request)
 }
 
-// SendRange is Send without its fast path. It also answers HEAD.
+// SendRange is Send without its fast path.
 func (b *Body) SendRange(writer http.ResponseWriter, request *http.Request) error {
 	return ServeRange(writer, request, int64(b.size), func(writer http.ResponseWriter, offset, length int64) error {
 		b.selectRange(int(offset), int(length))

@@ -27,7 +27,7 @@ func NegotiateGzip(header http.Header, request *http.Request, size int64) bool {
 		acceptsGzipPattern.MatchString(request.Header.Get("Accept-Encoding"))
 }
 
-// Compress replaces the body by its gzip encoding.
+// Compress replaces the body by its gzip encoding. The reservations of its entries then cover that.
 func (b *Body) Compress(header http.Header) {
 	var compressed bytes.Buffer
 	// The level is valid, and a bytes.Buffer returns no error.
@@ -36,7 +36,7 @@ func (b *Body) Compress(header http.Header) {
 		_, _ = encoder.Write(part)
 	}
 	_ = encoder.Close()
-	b.Release()
+	b.removeParts()
 	b.AppendBytes(compressed.Bytes())
 	header.Set("Content-Encoding", "gzip")
 	if entityTag := header.Get("Etag"); entityTag != "" {

@@ -41,7 +41,8 @@ type transmission struct {
 // openSpillFile does nothing if the response may stay in memory.
 func (t *transmission) openSpillFile() {
 	sender := t.body.sender
-	if len(t.body.entries) == 0 || t.releaseQuota != nil || sender.sendingBytes.Load() <= sender.limits.SlowMemoryBytes {
+	isSmall := len(t.body.entries) == 0 && t.body.heapBytes < MinBoundedBytes
+	if isSmall || t.releaseQuota != nil || sender.sendingBytes.Load() <= sender.limits.SlowMemoryBytes {
 		return
 	}
 	if sender.isSaturated.Load() && !sender.ExceedsMemoryLimit() {

@@ -138,6 +138,11 @@ func (c *Cache) ReadUncached(ctx context.Context, size int, read ReadFunc) (*Ent
 	return c.readEntry(ctx, Key{Length: uint32(size)}, time.Now(), read)
 }
 
+// Reserve returns an empty entry that counts as size bytes in transit, for memory that the caller allocates.
+func (c *Cache) Reserve(ctx context.Context, size int) (*Entry, error) {
+	return c.ReadUncached(ctx, size, func() (*buffer.Buffer, error) { return buffer.Get(0), nil })
+}
+
 func (c *Cache) readEntry(ctx context.Context, key Key, deadline time.Time, read ReadFunc) (_ *Entry, err error) {
 	entry := &Entry{key: key, limit: c.reading, weight: min(int64(key.Length), c.reading.maxBytes)}
 	if err = c.reading.acquire(ctx, entry.weight, deadline); err != nil {

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// A version is in use for maxIdleTime after a request, and while a download holds it.
-	maxIdleTime      = 30 * time.Second
+	// A version is in use for maxIdleTime after a request, and while a download or a response holds it.
+	maxIdleTime = 30 * time.Second
+	// After maxCachedTime without a request, a manifest leaves even a table with free memory. That memory then follows the audience, and not the uptime.
+	maxCachedTime    = 10 * time.Minute
 	evictionInterval = 5 * time.Second
 	// An eviction leaves 1/slackDivisor of each limit free, so that it does not follow every load.
 	slackDivisor = 8
@@ -26,21 +28,29 @@ type Lender interface {
 	SetLentBytes(byteCount int64)
 }
 
+type versionCache = otter.Cache[video.Version, *Version]
+
 // tableEntry is a version with the values that order its eviction.
 type tableEntry struct {
 	*Version
 	key               video.Version
-	cache             *otter.Cache[video.Version, *Version]
+	cache             *versionCache
 	usedAt            int64
 	isHeld, isPlaying bool
 }
+
+// Hold keeps the version open and counted until EndHold, because its holder keeps it in memory in any case.
+func (v *Version) Hold() { v.holdCount.Add(1) }
+
+// EndHold undoes one Hold.
+func (v *Version) EndHold() { v.holdCount.Add(-1) }
 
 // RunEviction closes idle versions and returns borrowed memory, until ctx ends.
 func (t *Table) RunEviction(ctx context.Context) {
 	wait.Repeat(ctx, evictionInterval, func() {
 		t.evictionMutex.Lock()
 		defer t.evictionMutex.Unlock()
-		t.expireDownloads()
+		t.expireVersions()
 		if t.estimatedBytes > t.maxBytes || t.IsFull() {
 			t.evictVersions()
 		}
@@ -48,13 +58,14 @@ func (t *Table) RunEviction(ctx context.Context) {
 	})
 }
 
-// expireDownloads requires evictionMutex.
-func (t *Table) expireDownloads() {
-	idleSince := time.Now().Add(-maxIdleTime).Unix()
-	for key, version := range t.downloads.All() {
-		if version.usedAt.Load() < idleSince && version.holdCount.Load() == 0 {
-			t.downloads.Invalidate(key)
-			t.estimatedBytes -= version.memoryBytes
+// expireVersions requires evictionMutex.
+func (t *Table) expireVersions() {
+	for cache, timeout := range map[*versionCache]time.Duration{t.versions: maxCachedTime, t.downloads: maxIdleTime} {
+		idleSince := time.Now().Add(-timeout).Unix()
+		for key, version := range cache.All() {
+			if version.usedAt.Load() < idleSince && version.holdCount.Load() == 0 {
+				t.estimatedBytes += t.evictVersion(cache, key) - version.memoryBytes
+			}
 		}
 	}
 }
@@ -96,7 +107,7 @@ func (t *Table) borrowExcess() {
 // It goes by recency, because frequency would reject the video of a single viewer on each of its requests.
 // It requires evictionMutex.
 func (t *Table) evictVersions() {
-	var keptBytes, playingBytes int64
+	keptBytes, playingBytes := int64(t.evicted.Len())*versionOverheadBytes, int64(0)
 	for _, entry := range t.listEntries() {
 		isKept := keptBytes+entry.memoryBytes <= t.maxBytes-t.maxBytes/slackDivisor
 		if entry.isPlaying {
@@ -106,7 +117,7 @@ func (t *Table) evictVersions() {
 		if isKept || entry.isHeld { // Closing a held version would free nothing.
 			keptBytes += entry.memoryBytes
 		} else {
-			entry.cache.Invalidate(entry.key)
+			keptBytes += t.evictVersion(entry.cache, entry.key)
 		}
 	}
 	t.playingBytes.Store(playingBytes)
@@ -117,7 +128,7 @@ func (t *Table) evictVersions() {
 func (t *Table) listEntries() []tableEntry {
 	idleSince := time.Now().Add(-maxIdleTime).Unix()
 	var groups [3][]tableEntry
-	for index, cache := range []*otter.Cache[video.Version, *Version]{t.versions, t.downloads} {
+	for index, cache := range []*versionCache{t.versions, t.downloads} {
 		for key, version := range cache.All() {
 			entry := tableEntry{Version: version, key: key, cache: cache, usedAt: version.usedAt.Load(), isHeld: version.holdCount.Load() > 0}
 			group := &groups[1+index]

@@ -28,12 +28,14 @@ const (
 // testTable has memory for about 16 versions, and can borrow that of 32.
 type testTable struct {
 	*Table
+	members   *memoryetcd.Store
 	cache     *segmentcache.Cache
 	readCount atomic.Int64
 }
 
 func startTestTable(t *testing.T) *testTable {
-	table := &testTable{Table: NewTable(memoryetcd.Start(t, 1).Connect(), nil, 16*versionBytes, nil), cache: segmentcache.New(64*versionBytes, 0)}
+	members := memoryetcd.Start(t, 1)
+	table := &testTable{Table: NewTable(members.Connect(), nil, 16*versionBytes, nil), members: members, cache: segmentcache.New(64*versionBytes, 0)}
 	stored := &manifest.Manifest{Renditions: []manifest.Rendition{{Prefix: make([]byte, versionBytes)}}}
 	table.Lender = table.cache
 	table.readManifest = func(ctx context.Context, _ *video.Placement, _ fetch.Priority) (*fetch.Layout, error) {
@@ -106,6 +108,24 @@ func TestFullTableKeepsRecentVersionsInsteadOfFrequentOnes(t *testing.T) {
 	})
 }
 
+func TestMemoryFollowsTheAudienceInsteadOfTheUptime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := startTestTable(t)
+		table.playVersions(t, 0, 1)
+		held := table.FindOpen(newPlacement(0).Version)
+		held.Hold()
+		for index := 1; index < 12; index++ { // Each video has one viewer, and the table has memory for all.
+			table.playVersions(t, index, index+1)
+			time.Sleep(4 * time.Minute)
+			require.LessOrEqual(t, table.versions.EstimatedSize(), 3)
+		}
+		require.True(t, table.IsOpen(newPlacement(0).Version), "a slow response still holds it")
+		held.EndHold()
+		time.Sleep(maxCachedTime)
+		require.Zero(t, table.versions.EstimatedSize())
+	})
+}
+
 func TestDownloadsShareOneManifest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := startTestTable(t)
@@ -148,7 +168,7 @@ func TestDownloadsEvictNoVersionOfStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := startTestTable(t)
 		table.playVersions(t, 0, 10)
-		time.Sleep(time.Hour)
+		time.Sleep(maxCachedTime / 2)
 		for index := 10; index < 200; index++ {
 			_, err := table.OpenForDownload(t.Context(), newPlacement(index))
 			require.NoError(t, err)

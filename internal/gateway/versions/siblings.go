@@ -21,7 +21,9 @@ var errSibling = errors.New("the version is stored under another name")
 // openUnopened is OpenReference for a version that is not open under the name of reference. If another site has signed
 // that name, it opens the local copy.
 func (t *Table) openUnopened(ctx context.Context, reference video.Reference, now time.Time) (*Version, error) {
-	if !t.siblings.Contains(reference.Version) {
+	if evicted, found := t.evicted.Peek(reference.Version); found {
+		return t.reopenVersion(ctx, evicted)
+	} else if !t.siblings.Contains(reference.Version) {
 		version, err := t.load(ctx, reference, now, func(ctx context.Context) (*video.Placement, error) {
 			placement, err := t.lookUpVersion(ctx, reference)
 			if err == nil && placement.Version != reference.Version {

@@ -51,7 +51,7 @@ type Version struct {
 	memoryBytes int64
 	// owner is the entry of the table whose manifest this version shares. It is nil for such an entry.
 	owner     *Version
-	holdCount atomic.Int32 // of the downloads in progress
+	holdCount atomic.Int32 // of the downloads and responses in progress
 	// lookedUpAt precedes the lookup with which the version was opened.
 	lookedUpAt time.Time
 	usedAt     atomic.Int64 // Unix seconds
@@ -86,6 +86,8 @@ type Table struct {
 	reader    *fetch.Reader
 	versions  *otter.Cache[video.Version, *Version]
 	Takedowns *takedown.Monitor
+	// evicted has versions without a Layout, whose streams may resume during an outage. Takedowns follows them like open ones.
+	evicted *lru.Cache[video.Version, *Version]
 	// downloads has the manifests that were read for anything but playback. No stream may use their placements.
 	downloads     *otter.Cache[video.Version, *Version]
 	downloadLoads singleflight.Group
@@ -111,14 +113,15 @@ func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metr
 	table := &Table{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *Version]{})}
 	table.downloads, table.readManifest = otter.Must(&otter.Options[video.Version, *Version]{}), reader.ReadManifest
 	table.siblings, _ = lru.New[video.Version, video.Version](maxSiblingCount) // The size is positive.
-	table.Takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
+	table.evicted, _ = lru.New[video.Version, *Version](int(max(1, maxBytes/evictedDivisor/versionOverheadBytes)))
+	table.Takedowns = takedown.NewMonitor(store, table.listReferences, table.closeVersion)
 	table.Takedowns.OnLookup = func(placement *video.Placement) {
-		if version := table.FindOpen(placement.Version); version != nil {
+		if version := table.findTracked(placement.Version); version != nil {
 			version.updatePlacement(placement)
 		}
 	}
 	table.Takedowns.OnExtension = func(reference video.Reference) {
-		if version := table.FindOpen(reference.Version); version != nil {
+		if version := table.findTracked(reference.Version); version != nil {
 			go table.refreshOrPostpone(version)
 		}
 	}
@@ -127,11 +130,7 @@ func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metr
 	return table
 }
 
-func (t *Table) listReferences(yield func(video.Reference) bool) {
-	t.versions.Values()(func(version *Version) bool { return yield(version.GetPlacement().Reference()) })
-}
-
-// IsOpen reports whether a version can be served without metadata.
+// IsOpen reports whether a version's manifest and placement are in memory.
 func (t *Table) IsOpen(key video.Version) bool { return t.FindOpen(key) != nil }
 
 // FindOpen returns an open version, or nil. It does not count as a use.
@@ -191,7 +190,7 @@ func (t *Table) CheckEvidence(ctx context.Context, version *Version, maxAge time
 
 // OpenWithLookupTimeout is OpenReference with a limit on the wait for metadata, but not for the disks.
 func (t *Table) OpenWithLookupTimeout(ctx context.Context, reference video.Reference, now time.Time, timeout time.Duration) (*Version, error) {
-	if t.IsOpen(reference.Version) {
+	if t.findTracked(reference.Version) != nil {
 		return t.OpenReference(ctx, reference, now)
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, timeout)
@@ -296,14 +295,14 @@ func (t *Table) Refresh(ctx context.Context, version *Version) error {
 	case err == nil:
 		version.updatePlacement(placement)
 	case errors.Is(err, kv.ErrNotFound):
-		t.versions.Invalidate(reference.Version)
+		t.closeVersion(reference)
 	}
 	return err
 }
 
 // MarkStale makes the next use of a version reload its placement, if that is older than generation.
 func (t *Table) MarkStale(key video.Version, generation uint64) {
-	if version := t.FindOpen(key); version != nil && version.GetPlacement().Generation < generation {
+	if version := t.findTracked(key); version != nil && version.GetPlacement().Generation < generation {
 		version.refreshAt.Store(0)
 	}
 }
