@@ -76,7 +76,7 @@ func (s *streamRequest) loadFragment(fragment segmentcache.Key, budgetDeadline t
 }
 
 func (s *streamRequest) readFragment(fragment segmentcache.Key) (*buffer.Buffer, error) {
-	priority := fetch.Priority{Deadline: s.timing.Deadline, Work: new(model.DiskWork)}
+	priority := s.timing.getReadPriority(new(model.DiskWork))
 	defer s.addWork(priority.Work)
 	block, err := s.server.Versions.CopyBlock(s.request.Context(), s.version, int(fragment.Index), s.getFragmentIndex(fragment), priority)
 	if err != nil {
@@ -88,7 +88,8 @@ func (s *streamRequest) readFragment(fragment segmentcache.Key) (*buffer.Buffer,
 
 // decodeObject replaces a fragment that has no healthy copy. It waits for the memory of the whole object, and reads nothing ahead.
 func (s *streamRequest) decodeObject(unavailable segmentcache.Key) ([]objectPart, error) {
-	priority := fetch.Priority{Deadline: s.timing.Deadline, Suspected: 1 << s.getFragmentIndex(unavailable), Work: new(model.DiskWork)}
+	priority := s.timing.getReadPriority(new(model.DiskWork))
+	priority.Suspected = 1 << s.getFragmentIndex(unavailable)
 	defer s.addWork(priority.Work)
 	entry, outcome, err := s.server.Cache.Get(s.request.Context(), s.object, s.timing.Deadline, func() (*buffer.Buffer, error) {
 		return s.server.Versions.ReadObject(s.request.Context(), s.version, int(s.object.Index), priority)
