@@ -50,5 +50,5 @@ func TestSmallRangesOfADeadServerWaitForTheMemoryOfTheirSegments(t *testing.T) {
 		})
 	}
 	group.Wait()
-	require.Less(t, h.readAllocatedBytes(t)-previousBytes, 1.5*memoryBytes, "each decode needs an object and its parity")
+	require.Less(t, h.readAllocatedBytes(t)-previousBytes, 1.5*memoryBytes)
 }

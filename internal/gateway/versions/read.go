@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
@@ -11,9 +12,19 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
+// excessReadTimeout applies to a stream's read without a deadline. A gateway that relays the response waits 5 s longer.
+const excessReadTimeout = time.Minute + readTimeout
+
+func limitRead(ctx context.Context, priority fetch.Priority) (context.Context, context.CancelFunc) {
+	if priority.Deadline.IsZero() {
+		return context.WithTimeout(ctx, excessReadTimeout)
+	}
+	return context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
+}
+
 // ReadObject returns one verified object, which the caller must release.
 func (t *Table) ReadObject(ctx context.Context, version *Version, index int, priority fetch.Priority) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
+	ctx, cancel := limitRead(ctx, priority)
 	defer cancel()
 	priority.Source = version
 	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
@@ -27,7 +38,7 @@ func (t *Table) ReadObject(ctx context.Context, version *Version, index int, pri
 
 // CopyBlock returns one verified block of an object, which the caller must release. After fetch.ErrUnavailable, ReadObject may succeed.
 func (t *Table) CopyBlock(ctx context.Context, version *Version, index int, fragment uint8, priority fetch.Priority) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
+	ctx, cancel := limitRead(ctx, priority)
 	defer cancel()
 	priority.Source = version
 	return t.reader.CopyBlock(ctx, version.GetPlacement(), version.Layout, index, fragment, priority)
