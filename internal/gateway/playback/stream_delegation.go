@@ -47,7 +47,8 @@ func (s *streamRequest) selectDelegate(slice manifest.Slice, hasAudio bool) *for
 	// The stream's other requests find the rest of an object only in this gateway's cache.
 	isMostOfObject := 2*slice.Length > int(s.object.Length)
 	isSmallAudio := slice.Length <= maxRelayedAudioBytes && isAuxiliarySegment(s.version.Layout.Manifest, slice.Object)
-	if !isStartOfSegment || !isMostOfObject || isSmallAudio || hasAudio && s.server.Cache.IsPinnedOrReading(s.object) {
+	// An order cannot name the class of an excess read.
+	if s.timing.IsExcess || !isStartOfSegment || !isMostOfObject || isSmallAudio || hasAudio && s.server.Cache.IsPinnedOrReading(s.object) {
 		return nil
 	}
 	return delegate
@@ -75,6 +76,7 @@ func (s *streamRequest) delegatePairedSlice(delegate *forwarding.Delegate, slice
 // delegateSlice appends a slice whose bytes only the delegate has, and returns those of the part returned.
 func (s *streamRequest) delegateSlice(delegate *forwarding.Delegate, slice manifest.Slice, returned segmentcache.Key) ([]byte, error) {
 	layout, priority := s.version.Layout, s.newReadPriority(slice.Object)
+	priority.Deadline = s.timing.Deadline // A later part of a delegated body may be excess.
 	result, err := delegate.Read(s.request.Context(), forwarding.ReadOrder{
 		Assignment: s.server.Reader.NewAssignment(s.version.GetPlacement(), layout, slice.Object, priority),
 		Offset:     slice.Offset, Length: slice.Length, ReturnedOffset: int(returned.Offset), ReturnedLength: int(returned.Length),
