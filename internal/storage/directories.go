@@ -45,7 +45,13 @@ func (s *server) loadDirectories(ctx context.Context, hasNodeID func() bool) (by
 				return err
 			}
 		}
-		byPath, err = client.GetDataDirectories(ctx, s.Name)
+		if byPath, err = client.GetDataDirectories(ctx, s.Name); len(byPath) > 0 || err != nil {
+			return err
+		}
+		fence, err := client.GetFence(ctx)
+		if err == nil {
+			byPath = s.readMountFile(fence.Incarnation)
+		}
 		return err
 	})
 	return byPath, err
@@ -65,6 +71,9 @@ func (s *server) recordDirectories(ctx context.Context) error {
 		err := client.SetDataDirectories(ctx, s.Name, s.store.GetNodeID(), byPath)
 		if err == nil {
 			s.recordedDirectories = directoryRecord{incarnation, byPath}
+			if err := s.writeMountFile(s.recordedDirectories); err != nil {
+				s.Logger.Warn("an unmounted disk may pass for a new one after a loss of the catalog: set STATE_DIRECTORY to a writable directory", "error", err)
+			}
 		} else if errors.Is(err, kv.ErrNotFound) {
 			return nil // A later call succeeds if the node registers again.
 		}
