@@ -344,10 +344,11 @@ func (h *harness) testRollbackAfterUpload(t *testing.T) {
 	status, body := sendRequest(t, http.MethodPut, h.Gateways[0]+"/v1/videos/rollback", h.Token, buildArchive(t))
 	require.Equal(t, http.StatusCreated, status, body)
 	h.requireSuccess(t, http.MethodPost, "/v1/videos/rollback/versions/"+first.Version+"/rollback")
-	if len(listObjects(t, h.endpoints[0], prefix)) == len(objects)-1 {
-		t.Skip("known issue s3_rollback_omits_deleted_key: an uncommitted deletion outlasts an upload and a rollback")
-	}
 	requireObjects(t, h.endpoints[0], prefix, objects)
+
+	h.removeObject(t, prefix+"empty")
+	h.requireSuccess(t, http.MethodPost, "/v1/videos/rollback/versions/"+first.Version+"/rollback")
+	require.Len(t, listObjects(t, h.endpoints[0], prefix), len(objects)-1, "a rollback to the current version changes nothing")
 }
 
 func TestKeysOutlastTheEntryWithoutTrash(t *testing.T) {

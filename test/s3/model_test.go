@@ -219,7 +219,11 @@ func (m *model) writeVideo() (description string) {
 		m.moveToTrash(nil)
 		return "delete"
 	case m.video.current != nil:
+		replaced := m.video.current
 		m.video.current = m.video.versions[m.random.IntN(len(m.video.versions))]
+		if owner := m.video.current.owner; owner != nil && m.video.current != replaced {
+			maps.DeleteFunc(owner.deletions, func(_ string, base *modelVersion) bool { return base == m.video.current })
+		}
 		m.requireSuccess(m.t, http.MethodPost, "/v1/videos/"+m.id+"/versions/"+m.video.current.name+"/rollback")
 		return "roll back to " + m.video.current.name
 	case len(m.trash) > 0:

@@ -20,6 +20,8 @@ type Lifecycle struct {
 	LinkGaps LinkGaps `cbor:"4,keyasint,omitzero"`
 	// LinkExceptions has the times of this video that lie within the joined gap, as pairs of little-endian orders.
 	LinkExceptions cbor.ByteString `cbor:"9,keyasint,omitempty"`
+	// RollbackOrder is the commit order of the video's last rollback since format level 6, or 0. Later versions inherit it.
+	RollbackOrder uint64 `cbor:"12,keyasint,omitempty"`
 	// Deletion is set while the record is in the trash as the version that was current.
 	Deletion Deletion `cbor:"3,keyasint,omitzero"`
 }

@@ -116,7 +116,7 @@ type deletion struct {
 
 // newDeletion returns the object of a deletion at the time of the view.
 func (v *view) newDeletion(key string, now time.Time) *Object {
-	return &Object{Key: key, ModifiedAt: now, VideoOrder: max(1, v.GetLastOrder()), VideoVersion: v.committed.Version}
+	return &Object{Key: key, ModifiedAt: now, VideoOrder: max(1, v.GetLastOrder()), VideoVersion: v.committed.Version, RollbackOrder: v.rollbackOrder}
 }
 
 // planDeletion with isRecorded also records the deletions that a replay of lost packs must respect.

@@ -34,6 +34,8 @@ type Object struct {
 	ArrivedAt position `cbor:"13,keyasint,omitempty"`
 	// OverwrittenAt is the ArrivedAt of the last uncommitted object with other content that ffmpeg's writes of the key have replaced.
 	OverwrittenAt position `cbor:"14,keyasint,omitempty"`
+	// RollbackOrder of a deletion is that of its view. A later rollback undoes it, also one to the same version.
+	RollbackOrder uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // extent is a range of the source of a pack, or of the video.

@@ -22,6 +22,8 @@ type view struct {
 	deletedKey string
 	// undoneOrder is that of the last delete that an undelete of committed has undone, together with the deletions of keys up to it.
 	undoneOrder uint64
+	// rollbackOrder is that of the record of committed.
+	rollbackOrder uint64
 }
 
 func newView(current *state, lookup catalog.VideoLookup) *view {
@@ -34,6 +36,7 @@ func newView(current *state, lookup catalog.VideoLookup) *view {
 	} else {
 		v.deletedKey, previousOrder = record.Deletion.Actor.ObjectDelete.Key, record.Deletion.Actor.ObjectDelete.PreviousOrder
 	}
+	v.rollbackOrder = record.RollbackOrder
 	if v.committed = current.Snapshots[current.findSnapshot(record.Version)]; schema.EncodeTime(record.CreatedAt) <= previousOrder {
 		v.undoneOrder = previousOrder
 	}
@@ -60,10 +63,11 @@ func (v *view) findChange(key string) *Object {
 	return nil
 }
 
-// isUndone reports whether change is a deletion that an undelete, or a rollback to an earlier version, has followed.
+// isUndone reports whether change is a deletion that an undelete or a rollback has followed.
 func (v *view) isUndone(change *Object) bool {
 	precedesCommit := change.VideoOrder <= v.committed.OrderLimit || v.committed.OrderLimit == 0
-	return change.VideoOrder > 0 && (change.VideoOrder <= v.undoneOrder || change.VideoVersion != v.committed.Version && !precedesCommit)
+	isRolledBack := change.RollbackOrder < v.rollbackOrder && change.VideoVersion == v.committed.Version
+	return change.VideoOrder > 0 && (change.VideoOrder <= v.undoneOrder || isRolledBack || change.VideoVersion != v.committed.Version && !precedesCommit)
 }
 
 // findObject returns nil for an absent key.

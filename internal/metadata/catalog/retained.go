@@ -12,6 +12,9 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
+// rollbackOrderFormatLevel is that from which all nodes keep video.Lifecycle.RollbackOrder.
+const rollbackOrderFormatLevel = 6
+
 // ListVersions returns a video's current record, which may be nil, and its replaced records, the most recent first.
 func (c *Catalog) ListVersions(ctx context.Context, id string) (current *video.Record, replaced []video.Record, err error) {
 	state, err := c.getShard(id).readAllVersions(ctx, id)
@@ -28,7 +31,8 @@ func (c *Catalog) ListVersions(ctx context.Context, id string) (current *video.R
 // It changes nothing, and replaced is nil, if the version is current already.
 func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, precondition video.Precondition, retainReplacedFor time.Duration) (restored *video.Placement, replaced *video.Record, err error) {
 	return c.commitCurrentVersion(ctx, reference.ID, func(ctx context.Context) (*storedState, transition, error) {
-		return c.prepareRestore(ctx, reference, videostate.Rollback{Version: reference.Version, RetainReplacedFor: retainReplacedFor}, precondition)
+		rollback := videostate.Rollback{Version: reference.Version, RetainReplacedFor: retainReplacedFor, RecordsOrder: c.GetFormatLevel() >= rollbackOrderFormatLevel}
+		return c.prepareRestore(ctx, reference, rollback, precondition)
 	})
 }
 

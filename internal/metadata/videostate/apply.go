@@ -131,7 +131,9 @@ func (a Rollback) apply(t *transition) error {
 	if restored.ExpiresAt = (time.Time{}); t.TrashOrder > 0 { // That of an adopted version could admit the links of a deleted video.
 		restored.FirstCreatedAt = t.Current.FirstCreatedAt
 	}
-	t.inheritFromCurrent(&restored)
+	if t.inheritFromCurrent(&restored); a.RecordsOrder {
+		restored.RollbackOrder = restored.GetCommitOrder()
+	}
 	t.setCurrent(OperationRollback, &restored, a.RetainReplacedFor)
 	return nil
 }

@@ -69,6 +69,8 @@ type Upload struct {
 type Rollback struct {
 	Version           video.Version
 	RetainReplacedFor time.Duration
+	// RecordsOrder sets video.Lifecycle.RollbackOrder.
+	RecordsOrder bool
 }
 
 // Adopt records a version whose files have no record. It is retained unless MayBeCurrent and its order is the highest.
