@@ -407,8 +407,10 @@ func TestDelayedWriteOfAFormerExporterIsReportedAndRepaired(t *testing.T) {
 	close(mayWrite)
 	<-isChecking
 	t.Run("before the former exporter has read the owner again", func(t *testing.T) {
-		if f.target.runCommand(t, nil, "mirror", "verify", "--to="+exportURL, "--endpoint="+f.endpoint).exitCode == 0 {
-			t.Skip("known issue replaced_exporter_overwrites_export: verify accepts the outdated record")
+		for _, arguments := range [][]string{{"mirror", "verify", "--to=" + exportURL}, {"import", exportURL, "--dry-run", "--replace"}} {
+			result := f.target.runCommand(t, nil, append(arguments, "--endpoint="+f.endpoint)...)
+			require.Equal(t, 1, result.exitCode, arguments)
+			require.Contains(t, result.stderr, "film: a former owner")
 		}
 	})
 	close(mayCheck)
@@ -419,6 +421,25 @@ func TestDelayedWriteOfAFormerExporterIsReportedAndRepaired(t *testing.T) {
 	f.run(f.target, 0, "1 copied", "mirror", "--to="+exportURL)
 	f.run(f.target, 0, "1 verified", "mirror", "verify", "--to="+exportURL)
 	f.run(f.target, 0, "1 unchanged", "import", exportURL)
+}
+
+func TestTakeOverAdoptsTheRecordsOfTheFormerOwner(t *testing.T) {
+	t.Parallel()
+	f := startExportFixture(t)
+	for index, id := range []string{"expired", "deleted", "restored"} {
+		f.upload(id, generateClip(byte(index)), client.UploadOptions{})
+	}
+	f.mirror("3 copied")
+	f.source.requireSuccess(t, "delete", "expired")
+	f.mirror("1 deleted", "--retention=0s")
+	f.source.requireSuccess(t, "delete", "deleted")
+	f.mirror("1 deleted")
+	f.run(f.target, 0, "1 copied", "import", exportURL)
+	f.upload("absent", generateClip(3), client.UploadOptions{})
+	f.mirror("1 copied")
+
+	f.run(f.target, 0, "1 omitted", "mirror", "--take-over", "--to="+exportURL)
+	f.run(f.target, 0, "2 verified", "mirror", "verify", "--to="+exportURL)
 }
 
 func TestExpiryAbortsTheUploadsOfAKilledExport(t *testing.T) {

@@ -164,13 +164,17 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	foreign, err := target.newForeignRecords(ctx)
+	if err != nil {
+		return err
+	}
 	results := newReport(c.JSON)
 	err = results.processVideos(ctx, target.listIDs(ctx, recordsDirectory), c.Parallel, func(ctx context.Context, id string) (outcome, error) {
 		if !discovery.IsInShard(id, c.ShardIndex, c.ShardCount) {
 			return "", nil
 		}
 		exported, err := target.readRecord(ctx, id)
-		if err != nil {
+		if foreign.addRecord(exported); err != nil {
 			return outcomeFailed, err
 		} else if exported == nil || !exported.DeletedAt.IsZero() {
 			return "", nil
@@ -181,8 +185,26 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 		return outcomeVerified, err
 	}, nil)
+	if err == nil {
+		err = c.readDeletions(ctx, target, results, foreign)
+	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(results.finish(results.counts[outcomeFailed]), target.checkComplete(ctx))
+	return errors.Join(results.finish(results.counts[outcomeFailed]), foreign.checkAbsent(), target.checkComplete(ctx))
+}
+
+// readDeletions finds the deletions that a former owner has put in the place of a record.
+func (c *verifyCommand) readDeletions(ctx context.Context, target archive, results *report, foreign *foreignRecords) error {
+	return results.processVideos(ctx, target.listIDs(ctx, deletionsDirectory), c.Parallel, func(ctx context.Context, id string) (outcome, error) {
+		if !discovery.IsInShard(id, c.ShardIndex, c.ShardCount) {
+			return "", nil
+		}
+		exported, err := target.readDeletion(ctx, id)
+		if err != nil {
+			return outcomeFailed, err
+		}
+		foreign.addRecord(exported)
+		return "", nil
+	}, nil)
 }

@@ -153,6 +153,9 @@ func (e *exporter) compareNextVideos(ctx context.Context) error {
 	}
 	if len(ids) == 0 {
 		err := e.findDeletedVideos(ctx)
+		if err == nil {
+			err = e.adoptDeletions(ctx)
+		}
 		e.progress.IsComparing = err != nil
 		return err
 	}
@@ -169,11 +172,16 @@ func (e *exporter) findDeletedVideos(ctx context.Context) error {
 		if !e.isInShard(id) {
 			return "", nil
 		} else if _, err := e.client.GetVideo(ctx, id); client.HasStatus(err, http.StatusNotFound) && !command.WasDeleted(err) {
-			return outcomeOmitted, omission("the cluster has neither the video nor a record of its delete, so the export keeps it")
+			return outcomeOmitted, cmp.Or[error](e.adoptRecord(ctx, id, e.archive.readRecord, e.writeRecord),
+				omission("the cluster has neither the video nor a record of its delete, so the export keeps it"))
 		} else if err == nil {
 			return "", nil
 		}
-		return e.exportVideo(ctx, id)
+		result, err := e.exportVideo(ctx, id)
+		if err != nil {
+			return result, err
+		}
+		return result, e.adoptRecord(ctx, id, e.archive.readRecord, e.writeRecord)
 	}, e.recordResult)
 }
 

@@ -54,6 +54,8 @@ type record struct {
 	// Orders distinguish equal takedowns. A record of v0.8.0 has neither these nor History.
 	Orders  api.RestrictionOrders `json:"orders,omitzero"`
 	History contentHistory        `json:"history,omitzero"`
+	// ClusterID is the owner of the export that has written the record. It is empty in one of v0.8.0.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // sourceFile is a range of the source that is stored as an object.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -75,7 +76,78 @@ func (e *exporter) changeVideo(ctx context.Context, id string, write func() erro
 }
 
 func (e *exporter) writeRecord(ctx context.Context, next *record) error {
-	return e.changeVideo(ctx, next.ID, func() error { return e.archive.writeJSON(ctx, formatRecordName(next.ID), next) })
+	return e.writeAsOwner(ctx, formatRecordName(next.ID), *next)
+}
+
+func (e *exporter) writeDeletion(ctx context.Context, next *record) error {
+	return e.writeAsOwner(ctx, formatDeletionName(next.ID), *next)
+}
+
+func (e *exporter) writeAsOwner(ctx context.Context, name string, next record) error {
+	next.ClusterID = e.clusterID
+	return e.changeVideo(ctx, next.ID, func() error { return e.archive.writeJSON(ctx, name, &next) })
+}
+
+// isForeign reports whether a former owner has written r, which may be nil. The first comparison after a take-over leaves
+// no such record. So one in a complete export is a delayed write, even if its exporter has left no conflict.
+func (r *record) isForeign(ownerID string) bool {
+	return r != nil && r.ClusterID != "" && r.ClusterID != ownerID
+}
+
+// adoptRecord keeps a foreign record or deletion of a video that the cluster lacks.
+func (e *exporter) adoptRecord(ctx context.Context, id string, read func(context.Context, string) (*record, error), write func(context.Context, *record) error) error {
+	stored, err := read(ctx, id)
+	if errors.Is(err, errInvalidObject) {
+		return nil // A verification reports it.
+	} else if !stored.isForeign(e.clusterID) {
+		return err
+	}
+	return write(ctx, stored)
+}
+
+// adoptDeletions first applies the state of the cluster to each foreign deletion of the shard.
+func (e *exporter) adoptDeletions(ctx context.Context) error {
+	return e.report.processVideos(ctx, e.archive.listIDs(ctx, deletionsDirectory), e.Parallel, func(ctx context.Context, id string) (outcome, error) {
+		if !e.isInShard(id) {
+			return "", nil
+		} else if stored, err := e.archive.readDeletion(ctx, id); errors.Is(err, errInvalidObject) {
+			return "", nil
+		} else if !stored.isForeign(e.clusterID) {
+			return "", err
+		}
+		result, err := e.exportVideo(ctx, id)
+		if err != nil {
+			return result, err
+		}
+		return result, e.adoptRecord(ctx, id, e.archive.readDeletion, e.writeDeletion)
+	}, e.recordResult)
+}
+
+// foreignRecords counts the records of former owners that a command reads. It is safe for concurrent use.
+type foreignRecords struct {
+	ownerID string
+	count   atomic.Int64
+	lastID  atomic.Value
+}
+
+func (a archive) newForeignRecords(ctx context.Context) (*foreignRecords, error) {
+	stored, err := a.readMarker(ctx)
+	return &foreignRecords{ownerID: cmp.Or(stored, &marker{}).ClusterID}, err
+}
+
+// addRecord takes any record, or nil.
+func (f *foreignRecords) addRecord(stored *record) {
+	if stored.isForeign(f.ownerID) {
+		f.lastID.Store(stored.ID)
+		f.count.Add(1)
+	}
+}
+
+func (f *foreignRecords) checkAbsent() error {
+	if f.count.Load() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s: a former owner of the export has written it, so it may be outdated (such videos: %d); vodstore mirror --compare copies them again", f.lastID.Load(), f.count.Load())
 }
 
 // listConflicts returns the IDs that a former owner may have changed after the take-over.

@@ -38,7 +38,8 @@ func IsExport(ctx context.Context, bucket *s3bucket.Bucket) (bool, error) {
 // Run continues after a video that fails. It can be repeated.
 func (r *Restore) Run(ctx context.Context) error {
 	source, results := archive{r.Bucket}, newReport(r.IsJSON)
-	if _, err := source.readMarker(ctx); err != nil {
+	foreign, err := source.newForeignRecords(ctx)
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "restoring the export in %s; objects without a record are ignored\n", source.FormatURL(""))
@@ -48,7 +49,7 @@ func (r *Restore) Run(ctx context.Context) error {
 				return "", nil
 			}
 			exported, err := read(ctx, id)
-			if err != nil {
+			if foreign.addRecord(exported); err != nil {
 				return outcomeFailed, err
 			} else if exported == nil {
 				return "", nil
@@ -56,14 +57,14 @@ func (r *Restore) Run(ctx context.Context) error {
 			return r.restoreVideo(ctx, exported)
 		}, nil)
 	}
-	err := restoreAll(recordsDirectory, source.readRecord)
+	err = restoreAll(recordsDirectory, source.readRecord)
 	if err == nil {
 		err = restoreAll(deletionsDirectory, source.readDeletion)
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(results.finish(results.counts[outcomeFailed]), source.checkComplete(ctx))
+	return errors.Join(results.finish(results.counts[outcomeFailed]), foreign.checkAbsent(), source.checkComplete(ctx))
 }
 
 func (r *Restore) uploadSource(ctx context.Context, exported *record, options client.UploadOptions) (stored *api.Video, err error) {

@@ -63,7 +63,8 @@ func (e *exporter) exportCurrentVersion(ctx context.Context, id string, mayLackF
 	case err != nil:
 		return outcomeFailed, errors.Join(err, e.restrictRecord(ctx, previous))
 	case settings.Period.From.Equal(api.RestoringPeriod.From):
-		return outcomeOmitted, omission("its restore is incomplete, so it lacks its settings: run vodstore import again")
+		return outcomeOmitted, cmp.Or[error](e.adoptRecord(ctx, id, e.archive.readRecord, e.writeRecord),
+			omission("its restore is incomplete, so it lacks its settings: run vodstore import again"))
 	}
 	next, err := e.buildRecord(ctx, settings, previous)
 	if err != nil {
@@ -89,7 +90,7 @@ func (e *exporter) buildRecord(ctx context.Context, settings *api.VideoSettings,
 	if err != nil && !errors.Is(err, errInvalidObject) {
 		return nil, err
 	}
-	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings), Orders: stored.Orders}
+	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings), Orders: stored.Orders, ClusterID: e.clusterID}
 	next.inheritHistory(previous, &stored)
 	return next, nil
 }
@@ -185,7 +186,7 @@ func (e *exporter) updateDeletion(ctx context.Context, id string, restrictions *
 	if next.IsWithdrawn, next.Period, next.Hides = restrictions.IsWithdrawn, restrictions.Period, restrictions.Hides; reflect.DeepEqual(&next, previous) {
 		return outcomeUnchanged, nil
 	}
-	return outcomeDeleted, e.changeVideo(ctx, id, func() error { return e.archive.writeJSON(ctx, formatDeletionName(id), &next) })
+	return outcomeDeleted, e.writeDeletion(ctx, &next)
 }
 
 func (e *exporter) scheduleExpiry(ctx context.Context, exported *record) error {
@@ -221,7 +222,7 @@ func (e *exporter) removeUnusedDirectory(ctx context.Context, id, directory stri
 		return err
 	} else if isNamed { // A later restore must still find the delete and the hides.
 		settings := api.VideoSettings{ID: id, SHA256: current.SHA256, IsWithdrawn: current.IsWithdrawn, Period: current.Period, Hides: current.getRestrictions(nil).Hides}
-		if err = e.archive.writeJSON(ctx, formatDeletionName(id), &record{VideoSettings: settings, DeletedAt: current.DeletedAt, Orders: current.Orders, History: current.History}); err == nil {
+		if err = e.archive.writeJSON(ctx, formatDeletionName(id), &record{VideoSettings: settings, DeletedAt: current.DeletedAt, Orders: current.Orders, History: current.History, ClusterID: e.clusterID}); err == nil {
 			err = e.archive.RemoveObject(ctx, formatRecordName(id))
 		}
 	}
