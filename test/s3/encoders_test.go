@@ -40,6 +40,7 @@ func TestEncoders(t *testing.T) {
 	t.Run("Outage", h.testOutage)
 	t.Run("KilledGateway", h.testKilledGateway)
 	t.Run("DiscardBeforeRestart", h.testDiscardBeforeRestart)
+	t.Run("Demotion", h.testLossDuringDemotion)
 }
 
 // sendPut does not wait for the response.
@@ -288,4 +289,18 @@ func (h *harness) testDiscardBeforeRestart(t *testing.T) {
 	}
 	h.RestartAndWait(t, "gateway-0")
 	h.requirePublished(t, prefix, objects)
+}
+
+func (h *harness) testLossDuringDemotion(t *testing.T) {
+	const prefix, key = "vod/demoted/", "vod/demoted/r/0.ts"
+	objects := h.commitFirstEncoding(t, prefix)
+	site, err := h.api.GetSite(t.Context(), false)
+	require.NoError(t, err)
+	site, err = h.api.DemoteSite(t.Context(), api.StandbyUpdate{Revision: site.Revision})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusConflict, readStatus(t, h.sendPut(t, key, objects[key], ffmpegHeaders)))
+	time.Sleep(2 * time.Second) // The gateway logs its losses once a second.
+	_, err = h.api.PromoteSite(t.Context(), site.Revision)
+	require.NoError(t, err)
+	h.requireCommitResult(t, prefix, http.StatusConflict, key)
 }

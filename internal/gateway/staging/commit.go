@@ -221,7 +221,7 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 			return nil, err
 		}
 	}
-	return &prepared, s.appendToLog(s.ctx, d, nil, operation{Kind: prepareCommit, Snapshot: &prepared})
+	return &prepared, s.appendToLog(s.ctx, d, nil, plan.listOperations(&prepared)...)
 }
 
 // findEntryKeys returns the served MPD, and the served multivariant playlist or else the only media playlist.

@@ -23,6 +23,8 @@ type commitPlan struct {
 	lastChangedAt time.Time
 	// unchanged is the current version if it has the objects and the entry of next. foreignVideo is that version if it has no keys here.
 	unchanged, foreignVideo *video.Placement
+	// releases precede the snapshot in its pack. The release of a later one could not tell that the replaced commit has succeeded.
+	releases []operation
 	// trashedVideo is nil unless next may include remaining objects of a video in the trash.
 	trashedVideo *trashedVideo
 	// checkWithdrawal returns an error if a later view forbids the commit of the logged snapshot.
@@ -37,8 +39,16 @@ func (v *view) newCommitPlan(d directory, next *snapshot) *commitPlan {
 	return plan
 }
 
+// listOperations returns those that log the snapshot of the plan.
+func (p *commitPlan) listOperations(prepared *snapshot) []operation {
+	return append(slices.Clip(p.releases), operation{Kind: prepareCommit, Snapshot: prepared})
+}
+
 func (v *view) planFileCommit(d directory, object *Object, isLate bool) *commitPlan {
 	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: []*Object{object}, EntryKeys: []string{object.Key}})
+	if v.isCurrent && !v.committed.IsReleased {
+		plan.releases = []operation{{Kind: releaseSnapshot, Version: v.committed.Version}}
+	}
 	if isLate {
 		plan.refusal = v.checkLateFile(object)
 	}

@@ -179,14 +179,16 @@ func (s *Store) logBucketLosses(ctx context.Context, name string, intents map[st
 	if err == nil {
 		err = s.CheckWritable(ctx)
 	}
-	isWritable := err == nil
-	if !isWritable && !errors.Is(err, ErrNoBucket) && !errors.Is(err, catalog.ErrStandby) {
+	hasBucket := err == nil
+	if errors.Is(err, catalog.ErrStandby) { // The intents await a promotion.
+		return nil
+	} else if !hasBucket && !errors.Is(err, ErrNoBucket) {
 		return err
 	}
 	pathsByDirectory := map[directory][]string{}
 	for _, intentPath := range slices.Sorted(maps.Keys(intents)) {
 		var d directory
-		if isWritable {
+		if hasBucket {
 			d = findDirectory(bucket, intents[intentPath].Key)
 		}
 		if d.root == "" {

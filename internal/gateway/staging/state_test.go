@@ -117,3 +117,15 @@ func TestStoredIndexKeepsItsEncoding(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "0181a4010c02aa01616b0201036165040205a16168617606617507030881845004000000000000000000000000000000f4000509060af50381a2664e756d626572016445546167616506a66553746172740768506f736974696f6e0066537461676564a06755706c6f616473a0655061727473a069536e617073686f747381a66756657273696f6e500000000000000000000000000000000068506f736974696f6e08674f626a65637473f669456e7472794b657973f66a50726570617265644174096a497352656c6561736564f4", hex.EncodeToString(index))
 }
+
+func TestUploadEndsIfItsFileIsOverwrittenBeforeTheCompaction(t *testing.T) {
+	log, cached := &simulatedLog{}, newState(0)
+	log.appendPack(t, operation{Kind: beginUpload, Object: &Object{Key: "film.mp4", UploadID: "upload"}})
+	for _, uploadID := range []string{"upload", ""} {
+		plan := log.readView(cached).planFileCommit(directory{}, &Object{Key: "film.mp4", UploadID: uploadID}, false)
+		plan.next.Version = video.NewVersion()
+		log.appendPack(t, plan.listOperations(plan.next)...)
+		log.current = &video.Placement{Record: video.Record{Version: plan.next.Version}}
+	}
+	require.Empty(t, log.readView(cached).listUploads())
+}
