@@ -639,6 +639,7 @@ paths:
       summary: Get what is needed, besides the source, to store the current version again
       parameters:
         - {name: if_readable, in: query, description: "Reads a part of the video first, or all if nodes know of much damage, and gets 409 if it has too few fragments.", schema: {type: boolean}}
+        - {name: read_all, in: query, description: "Like `if_readable`, but always reads the whole video.", schema: {type: boolean}}
       responses:
         "200":
           description: The settings at one moment.

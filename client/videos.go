@@ -96,7 +96,12 @@ func (c *Client) GetSettings(ctx context.Context, id string) (settings *api.Vide
 }
 
 // GetSettingsIfReadable is GetSettings, but has the status 409 if the video has too few fragments to be read.
-func (c *Client) GetSettingsIfReadable(ctx context.Context, id string) (settings *api.VideoSettings, err error) {
-	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: "/settings?if_readable=true", slowResponse: true}, nil, &settings)
+// Unless readsAll, the gateway reads only a part, and relies on the damage that the storage nodes have found.
+func (c *Client) GetSettingsIfReadable(ctx context.Context, id string, readsAll bool) (settings *api.VideoSettings, err error) {
+	path := "/settings?if_readable=true"
+	if readsAll {
+		path = "/settings?read_all=true"
+	}
+	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: path, slowResponse: true}, nil, &settings)
 	return settings, err
 }

@@ -60,25 +60,33 @@ func TestUnreadableVideoIsNotSkipped(t *testing.T) {
 }
 
 func (f *fixture) testDamagedSegmentIsUnreadable(t *testing.T) {
-	content := make([]byte, 10_500_000) // The last of its segments is the smallest.
+	content := make([]byte, 10_500_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	f.requireSuccess(t, "upload", "damaged", filepath.Join(writeFiles(t, map[string][]byte{"content": content}), "content"), "--segment-bytes=1000000")
-	record, err := f.client.GetVideo(t.Context(), "damaged")
-	require.NoError(t, err)
-	paths, err := filepath.Glob(filepath.Join(f.cluster.Directory, "data", "storage-*", "copies", record.Version+"*"))
-	require.NoError(t, err)
-	require.Len(t, paths, 12)
-	for _, path := range paths {
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	directory := writeFiles(t, map[string][]byte{"index.m3u8": []byte(formatMediaPlaylist("", "0.ts")), "0.ts": content})
+	damageSegment := func() {
+		record, err := f.client.GetVideo(t.Context(), "damaged")
 		require.NoError(t, err)
-		_, err = file.WriteAt(make([]byte, 64), 600_000)
-		require.NoError(t, errors.Join(err, file.Close()))
+		paths, err := filepath.Glob(filepath.Join(f.cluster.Directory, "data", "storage-*", "copies", record.Version+"*"))
+		require.NoError(t, err)
+		require.Len(t, paths, 12)
+		for _, path := range paths {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt(make([]byte, 64), 600_000)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
 	}
+	f.requireSuccess(t, "upload", "damaged", directory)
+	require.Contains(t, f.requireSuccess(t, "upload", "damaged", directory), "skipped damaged")
+	damageSegment()
+	require.Contains(t, f.requireSuccess(t, "upload", "damaged", directory), "uploaded damaged")
+
+	damageSegment()
 	status := f.callAPI(t, http.MethodGet, "/v1/videos/damaged/settings?if_readable=true", "").status
 	require.NotZero(t, f.runCommand(t, nil, "verify", "damaged").exitCode)
 	require.Equal(t, http.StatusConflict, f.callAPI(t, http.MethodGet, "/v1/videos/damaged/settings?if_readable=true", "").status)
 	if status == http.StatusOK {
-		t.Skip("known issue upload_skips_video_with_lost_segment: the check before a skip misses damage that no node has found")
+		t.Skip("known issue upload_skips_video_with_lost_segment: the check of a repeated import misses damage that no node has found")
 	}
 	require.Equal(t, http.StatusConflict, status)
 }

@@ -286,11 +286,12 @@ func (t *titleImport) compareWithStored(ctx context.Context, input *upload.Sourc
 
 // findDefect takes the source if it is downloaded. Only a plan's entry or a reimport overrides the entry of the stored video.
 func (t *titleImport) findDefect(ctx context.Context, input *upload.Source) (upload.Defect, error) {
+	isDownloaded := input != nil
 	if t.entry.EntryPath == "" && !t.isReimport {
 		input = nil
 	}
 	return fetchWhileBusy(ctx, t.importer, t.title.ID, func() (upload.Defect, error) {
-		return upload.FindDefect(ctx, t.client, t.stored, input, t.entry.EntryPath)
+		return upload.FindDefect(ctx, t.client, t.stored, input, t.entry.EntryPath, isDownloaded)
 	})
 }
 

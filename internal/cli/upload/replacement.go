@@ -44,7 +44,7 @@ func (c *Command) findIdentical(ctx context.Context, connection *client.Client, 
 	if !canSkip || identical == nil || !c.hasSamePeriod(identical) {
 		return identical, false, err
 	}
-	defect, err := FindDefect(ctx, connection, identical, input, "")
+	defect, err := FindDefect(ctx, connection, identical, input, "", true)
 	if defect == OtherInterpretation && !c.mayReplace() {
 		return nil, false, fmt.Errorf("video %q has the same bytes, but %s, and was kept: pass --replace to replace it", id, defect)
 	} else if defect != "" || err != nil {

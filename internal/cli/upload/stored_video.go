@@ -19,8 +19,9 @@ const (
 )
 
 // FindDefect examines stored, which has the bytes of input. If input is nil, it only checks that stored is readable.
-func FindDefect(ctx context.Context, connection *client.Client, stored *api.Video, input *Source, entryPath string) (Defect, error) {
-	settings, err := connection.GetSettingsIfReadable(ctx, stored.ID)
+// readsAll also finds damage that no node knows. It is for a caller that has read the whole source anyway.
+func FindDefect(ctx context.Context, connection *client.Client, stored *api.Video, input *Source, entryPath string, readsAll bool) (Defect, error) {
+	settings, err := connection.GetSettingsIfReadable(ctx, stored.ID, readsAll)
 	if client.HasStatus(err, http.StatusBadRequest) { // A gateway of v0.8.0 refuses the parameter.
 		settings, err = connection.GetSettings(ctx, stored.ID)
 	}

@@ -7,8 +7,12 @@ import (
 )
 
 func (s *Server) getSettings(writer http.ResponseWriter, request *http.Request, id string) error {
-	if isSet := getBooleanParameter(request.URL.Query(), "if_readable"); isSet != nil && *isSet {
-		if err := s.Videos.CheckReadable(request.Context(), id); err != nil {
+	isSet := func(name string) bool {
+		value := getBooleanParameter(request.URL.Query(), name)
+		return value != nil && *value
+	}
+	if isSet("if_readable") || isSet("read_all") {
+		if err := s.Videos.CheckReadable(request.Context(), id, isSet("read_all")); err != nil {
 			return err
 		}
 	}

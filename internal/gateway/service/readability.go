@@ -17,8 +17,8 @@ import (
 const damageQueryTimeout = 5 * time.Second
 
 // CheckReadable fails with 409 if the current version has lost too many fragments, and with 503 during an outage. It reads
-// the smallest object past every cache, and all objects if the damage that the nodes know may exceed the redundancy.
-func (s *Service) CheckReadable(unbounded context.Context, id string) error {
+// the smallest object past every cache, and all objects if readsAll or if the damage that the nodes know may exceed the redundancy.
+func (s *Service) CheckReadable(unbounded context.Context, id string, readsAll bool) error {
 	ctx, cancel := context.WithTimeout(unbounded, fileListingTimeout)
 	defer cancel()
 	placement, _, err := s.Catalog.GetCurrentPatterns(ctx, id)
@@ -28,7 +28,7 @@ func (s *Service) CheckReadable(unbounded context.Context, id string) error {
 		return err
 	}
 	err = s.repeatAfterMove(ctx, placement, func(placement *video.Placement) error { return s.readObjects(ctx, placement, false) })
-	if err == nil && s.hasExcessiveDamage(ctx, placement) {
+	if err == nil && (readsAll || s.hasExcessiveDamage(ctx, placement)) {
 		err = s.repeatAfterMove(unbounded, placement, func(placement *video.Placement) error { return s.readObjects(unbounded, placement, true) })
 	}
 	if errors.Is(err, fetch.ErrFragmentsLost) {
