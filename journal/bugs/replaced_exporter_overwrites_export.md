@@ -19,6 +19,20 @@ next read leaves no conflict.
 
 **What failed:** Conditional writes were rejected without a trial, because a server that ignores them would look safe.
 
-**Still open:** The subtest `before the former exporter has read the owner again` is an expected failure. A mark before each
+## A former exporter that is killed after its write
+
+**What failed:** A mark before each
 write would outlast the kill, but nobody can tell when its write has arrived, so a destroyed site's marks would fail every
 later restore. Comparing the modification times of a record and of the take-over would fail the restore of a copied bucket.
+
+**Fix:** Each record and deletion names the cluster that wrote it. The comparison after a take-over writes all of them
+again, also those of videos that the new cluster lacks. A later one of another cluster is therefore a delayed write.
+A verification and a restore fail for it, and `mirror --compare` copies the video again. A delayed removal of a record
+shows the former owner's deletion, and one of files fails their checksum.
+
+**Test:** The subtest `before the former exporter has read the owner again`, and
+`TestTakeOverAdoptsTheRecordsOfTheFormerOwner`. Each failed without its part of the fix.
+
+**Cost:** A take-over writes every record once, and so does the first comparison of records from v0.8.0. A comparison and a
+verification read each deletion. `mirror status` reads no record, so it does not report such a write.
+An exporter of v0.8.0 names no cluster, and also checks no owner.
