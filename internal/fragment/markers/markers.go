@@ -90,21 +90,23 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 	w.nodes.Store(table)
 }
 
-// loadNodes returns the table for a write that has been committed.
-func (w *Writer) loadNodes() *nodeTable {
+// newWrite returns a write whose caller must close done.
+func (w *Writer) newWrite(batch catalog.MarkerBatch) *quorumWrite {
 	age := w.GetRegistryAge() // It is read first, so the table is no older.
 	table := *w.nodes.Load()
 	if age > MaxDrainStateAge {
 		table.isKnownDrained = nil
 	}
-	return &table
+	return &quorumWrite{
+		MarkerBatch: batch, nodeTable: &table, leased: w.listLeasedNodes(&table), client: w.client,
+		isCalled: map[video.NodeID]bool{}, results: make(chan nodeResult), done: make(chan struct{}),
+	}
 }
 
 // Write implements catalog.MarkerWriter. The next nodes on the ring replace those that fail or are slow.
 func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
-	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.loadNodes(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan nodeResult), done: make(chan struct{})}
+	write := w.newWrite(batch)
 	defer close(write.done)
-	write.leased = w.listLeasedNodes(write.nodeTable)
 	ctx = context.WithoutCancel(ctx) // The catalog has committed, so the markers are due in any case.
 	for _, home := range batch.Homes {
 		write.callNode(ctx, home)

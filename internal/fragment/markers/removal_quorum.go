@@ -135,25 +135,35 @@ func (w *quorumWrite) getMissedLimit(nodes []video.NodeID) int {
 	return min(max(w.countDepartedNodes(nodes)+MaxUnreadNodes, maxMissedNodes), maxMissedNodes+maxExcusedNodes)
 }
 
-// CheckNewVersion returns an error while a gateway could prove the previous state of the video current with the answers of departed nodes.
-// No marker can reach such a gateway. A committed write would make its video, the listing and backups unavailable for that time.
-func (w *Writer) CheckNewVersion(batch catalog.MarkerBatch) error {
-	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load()}
-	write.leased = w.listLeasedNodes(write.nodeTable)
+// CheckNewVersion returns an error while a gateway could prove the previous state of the video current with the answers of nodes that
+// no marker reaches. A committed write would make its video, the listing and backups unavailable for that time.
+func (w *Writer) CheckNewVersion(ctx context.Context, batch catalog.MarkerBatch) error {
+	batch.Markers = nil // The calls only probe the range.
+	write := w.newWrite(batch)
+	defer close(write.done)
 	if quorum := write.describeRetiredQuorum(); quorum != "" {
 		return fmt.Errorf("%w: video %q accepts no new version, which would not reach %s", kv.ErrUnavailable, batch.VideoID, quorum)
-	} else if batch.OmitsWitnesses || len(write.leased)+len(write.mayMissDrain) < MinReadNodes {
+	} else if batch.OmitsWitnesses {
 		return nil
-	}
-	count := 0
-	for _, nodes := range write.listRanges(true, nil) {
-		count = max(count, write.countDepartedNodes(nodes))
-	}
-	if count >= MinReadNodes {
+	} else if count := write.countMostDepartedNodes(); count >= MinReadNodes {
 		return fmt.Errorf("%w: video %q accepts no new version, which would not reach a gateway that is cut off together with the %d nodes of its range that were down at their drain: "+
 			"undrain them once they return, or repeat the request %s after their removal", kv.ErrUnavailable, batch.VideoID, count, RetirementDelay)
+	} else if missedCount, limit := write.writeToRanges(context.WithoutCancel(ctx), write.listChangeRanges()); missedCount > limit {
+		return fmt.Errorf("%w: video %q accepts no new version, because %d nodes of its range cannot store markers, expected at most %d: repeat the request once they return or are drained",
+			kv.ErrUnavailable, batch.VideoID, missedCount, limit)
 	}
 	return nil
+}
+
+// countMostDepartedNodes returns the highest count of departed nodes in a range, or 0 if none can have MinReadNodes.
+func (w *quorumWrite) countMostDepartedNodes() (count int) {
+	if len(w.leased)+len(w.mayMissDrain) < MinReadNodes {
+		return 0
+	}
+	for _, nodes := range w.listRanges(true, nil) {
+		count = max(count, w.countDepartedNodes(nodes))
+	}
+	return count
 }
 
 // describeRetiredQuorum returns "" unless the leased nodes may be a quorum of the cluster.

@@ -54,7 +54,7 @@ func newDeleteBatch(videoID string, limit video.NodeID) catalog.MarkerBatch {
 
 func writeOverwrite(ctx context.Context, writer *markers.Writer, videoID string, limit video.NodeID) error {
 	batch := catalog.MarkerBatch{VideoID: videoID, Revision: 10, RosterLimit: registry.RosterLimit(limit), Markers: []video.Marker{{VideoID: videoID}}, AddsVersion: true}
-	if err := writer.CheckNewVersion(batch); err != nil {
+	if err := writer.CheckNewVersion(ctx, batch); err != nil {
 		return err
 	}
 	return writer.Write(ctx, batch)
@@ -151,8 +151,8 @@ func TestDeleteStaysPendingOnlyWhileAGatewayMayHaveAQuorumWithoutIt(t *testing.T
 func TestNewVersionIsRefusedWhileDrainedNodesCouldKeepItPending(t *testing.T) {
 	isDead := func(id video.NodeID) bool { return id > 13 }
 	batch := catalog.MarkerBatch{VideoID: "film", AddsVersion: true}
-	require.NoError(t, newZoneWriter(48, 48, isDead, selectNoNode).CheckNewVersion(batch))
-	require.ErrorContains(t, newZoneWriter(49, 49, isDead, selectNoNode).CheckNewVersion(batch), "36 nodes")
+	require.NoError(t, newZoneWriter(48, 48, isDead, selectNoNode).CheckNewVersion(t.Context(), batch))
+	require.ErrorContains(t, newZoneWriter(49, 49, isDead, selectNoNode).CheckNewVersion(t.Context(), batch), "36 nodes")
 }
 
 // The delete is not acknowledged, but it is published, so that the video, its listing page and backups do not get 503 for the lease.
@@ -165,12 +165,28 @@ func TestDeleteIsInvisibleWhileRemovedNodesMayFormAQuorum(t *testing.T) {
 	}
 }
 
-// Nothing shows before the commit that the nodes are dead.
+// newUndrainedWriter returns the writer of nodeCount active nodes, of which those above 13 are dead if hasDeadNodes.
+func newUndrainedWriter(nodeCount video.NodeID, hasDeadNodes bool) *markers.Writer {
+	writer := newZoneWriter(nodeCount, nodeCount, func(id video.NodeID) bool { return hasDeadNodes && id > 13 }, selectNoNode)
+	writer.SetNodes(createNodes(nodeCount))
+	return writer
+}
+
 func TestOverwriteBeforeTheDrainOfItsRangeIsRefusedOrPublished(t *testing.T) {
+	batch := catalog.MarkerBatch{VideoID: "film", Revision: 10, Markers: []video.Marker{{VideoID: "film"}}, AddsVersion: true}
+	for nodeCount := video.NodeID(38); nodeCount <= 52; nodeCount++ {
+		writer := newUndrainedWriter(nodeCount, true)
+		checkErr, writeErr := writer.CheckNewVersion(t.Context(), batch), writer.Write(t.Context(), batch)
+		require.Equal(t, []bool{nodeCount > 40, nodeCount > 40}, []bool{checkErr != nil, writeErr != nil}, "nodeCount=%d", nodeCount)
+	}
+}
+
+// The nodes die between the probe and the markers, and are then drained and removed.
+func TestOverwriteDuringTheLossOfItsRangeIsPublished(t *testing.T) {
 	isDead := func(id video.NodeID) bool { return id > 13 }
 	batch := catalog.MarkerBatch{VideoID: "film", Revision: 10, Markers: []video.Marker{{VideoID: "film"}}, AddsVersion: true}
-	isCommitted := markers.NewWriter(nil, createNodes(49)).CheckNewVersion(batch) == nil
-	if err := newZoneWriter(49, 49, isDead, isDead).Write(t.Context(), batch); isCommitted && err != nil {
+	require.NoError(t, newUndrainedWriter(49, false).CheckNewVersion(t.Context(), batch))
+	if err := newZoneWriter(49, 49, isDead, isDead).Write(t.Context(), batch); err != nil {
 		require.ErrorIs(t, err, catalog.ErrTooFewMarkers)
 		t.Skip("known issue overwrite_stays_pending: the write stays pending for the lease of the removed nodes")
 	}

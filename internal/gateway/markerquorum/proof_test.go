@@ -169,11 +169,12 @@ func TestOverwriteDoesNotEscapeAQuorumOfRetiredNodes(t *testing.T) {
 					return &control.LastWrite{CompleteAge: 100 * time.Hour}
 				}, nil)
 				mux, retired, nodes := http.NewServeMux(), cluster.RetiredNodes{}, createNodes(max(example.nodeCount, example.retiredCount+video.TotalFragments))
-				control.WriteMarkers.Handle(mux, func(ctx context.Context, _ *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+				control.WriteMarkers.Handle(mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
 					if control.GetExpectedNodeID(ctx) <= example.retiredCount+example.unreachedCount {
 						return nil, errUnreachable
+					} else if len(request.Markers) > 0 {
+						holders.Store(control.GetExpectedNodeID(ctx), true)
 					}
-					holders.Store(control.GetExpectedNodeID(ctx), true)
 					return &control.WriteMarkersResult{}, nil
 				})
 				for id := range example.retiredCount {
@@ -183,13 +184,13 @@ func TestOverwriteDoesNotEscapeAQuorumOfRetiredNodes(t *testing.T) {
 				writer.GetRetiredNodes = func() cluster.RetiredNodes { return retired }
 				batch, position := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film"}}, Revision: 10, AddsVersion: true}, kv.Position{Revision: 9, CurrentAt: time.Now()}
 				if example.isRefused {
-					require.ErrorContains(t, writer.CheckNewVersion(batch), "accepts no new version")
+					require.ErrorContains(t, writer.CheckNewVersion(t.Context(), batch), "accepts no new version")
 					time.Sleep(markers.RetirementDelay)
 				} else if example.isPending {
 					require.ErrorIs(t, writer.Write(t.Context(), batch), catalog.ErrTooFewMarkers)
 					time.Sleep(markers.RetirementDelay)
 				}
-				require.NoError(t, writer.CheckNewVersion(batch))
+				require.NoError(t, writer.CheckNewVersion(t.Context(), batch))
 				require.NoError(t, writer.Write(t.Context(), batch))
 				synctest.Wait()
 				require.Error(t, prover.CheckUnchanged(t.Context(), "film", position, false))
@@ -213,12 +214,13 @@ func TestWriterWithAnOldRegistryOmitsNoDrainedNode(t *testing.T) {
 		}
 		writer := markers.Attach(store, &http.Client{Transport: handlerTransport{mux}})
 		watcher := store.NewNodeWatcher(func([]cluster.Node) { writer.SetNodes(nodes) })
+		batch := catalog.MarkerBatch{VideoID: "film", Revision: 10, Markers: []video.Marker{{VideoID: "film"}}, AddsVersion: true}
 		for range 2 {
 			watcher.Refresh(t.Context())
 			time.Sleep(markers.MaxDrainStateAge)
-			require.NoError(t, writeOverwrite(t.Context(), writer, "film", 52))
+			require.NoError(t, writer.Write(t.Context(), batch))
 			time.Sleep(time.Second)
-			require.ErrorIs(t, writeOverwrite(t.Context(), writer, "film", 52), catalog.ErrTooFewMarkers)
+			require.ErrorIs(t, writer.Write(t.Context(), batch), catalog.ErrTooFewMarkers)
 		}
 	})
 }

@@ -21,7 +21,7 @@ type Catalog struct {
 	shards         []*shard
 	confirmsShards bool // see confirmShard
 	markerWriter   MarkerWriter
-	versionCheck   func(MarkerBatch) error
+	versionCheck   func(context.Context, MarkerBatch) error
 	refreshNodes   func(context.Context) int
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
 	trashRetention time.Duration

@@ -65,14 +65,16 @@ type MarkerWriter func(context.Context, MarkerBatch) error
 func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
 
 // SetVersionCheck must precede all writes. check refuses a new current version before its commit, if the MarkerWriter could not publish it.
-func (c *Catalog) SetVersionCheck(check func(MarkerBatch) error) { c.versionCheck = check }
+func (c *Catalog) SetVersionCheck(check func(context.Context, MarkerBatch) error) {
+	c.versionCheck = check
+}
 
-func (c *Catalog) checkNewVersion(batch MarkerBatch) error {
+func (c *Catalog) checkNewVersion(ctx context.Context, batch MarkerBatch) error {
 	if c.versionCheck == nil {
 		return nil
 	}
 	batch.RosterLimit = c.GetRosterLimit()
-	return c.versionCheck(batch)
+	return c.versionCheck(ctx, batch)
 }
 
 func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {

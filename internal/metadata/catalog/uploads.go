@@ -138,7 +138,7 @@ func subtractCopies(copies, excluded []video.Copy) []video.Copy {
 func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, copies []video.Copy) error {
 	if err := video.ValidateStoredID(reference.ID); err != nil {
 		return err
-	} else if err := c.checkNewVersion(MarkerBatch{VideoID: reference.ID, OmitsWitnesses: true}); err != nil { // The commit would be refused too.
+	} else if err := c.checkNewVersion(ctx, MarkerBatch{VideoID: reference.ID, OmitsWitnesses: true}); err != nil { // The commit would be refused too.
 		return err
 	}
 	deadline := c.Now().Add(uploadTimeout)

@@ -56,7 +56,7 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 			return nil, err
 		}
 		if next.markers.AddsVersion = next.addsVersion(); next.markers.AddsVersion {
-			if err := s.catalog.checkNewVersion(next.markers); err != nil {
+			if err := s.catalog.checkNewVersion(ctx, next.markers); err != nil {
 				return nil, err
 			}
 		}
