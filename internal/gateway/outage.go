@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/gateway/descriptors"
 	"github.com/sovira/vodstore/internal/gateway/fallback"
+	"github.com/sovira/vodstore/internal/gateway/locator"
 	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/gateway/readiness"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -53,6 +54,7 @@ func (g *gateway) prepareOutages(versionBytes int64, metrics prometheus.Register
 	g.outage.fallback = fallback.NewReader(fallback.Config{
 		Markers: &g.outage.prover, GetIncarnation: g.versions.Takedowns.GetIncarnation, CacheBytes: versionBytes / fallbackCacheDivisor, Metrics: metrics,
 	})
+	g.versions.LocateCopies = (&locator.Locator{SendQuery: g.reader.Query, ListNodes: g.listRegisteredNodes, AddNodes: g.reader.AddNodes}).LocateCopies
 	g.versions.Fallback, g.outage.readiness = g.outage.fallback, g.newReadinessMonitor(metrics)
 }
 

@@ -42,6 +42,9 @@ func (h *readHandler) HandleQuery(body []byte) ([]byte, error) {
 	s, mux := (*server)(h), control.QueryMux{}
 	control.ListRemovals.HandleQuery(mux, s.listRemovals)
 	control.GetLastWrite.HandleQuery(mux, s.markers.GetLastWrite)
+	control.LocateCopies.HandleQuery(mux, s.locateCopies)
+	control.DescribeCopy.HandleQuery(mux, s.describeCopy)
+	control.ListNewNodes.HandleQuery(mux, s.listNewNodes)
 	control.Ping.HandleQuery(mux, func(context.Context, *control.Empty) (*control.Empty, error) { return &control.Empty{}, nil })
 	return mux.ServeQuery(body, s.checkNodeID)
 }

@@ -12,4 +12,14 @@
 
 **Cost.** With 36 such nodes in its range, a video accepts no new version even if they run again, until they are undrained.
 
-**Still open.** An overwrite that commits while 36 nodes of its range are dead, and not yet drained, stays pending until they return or for 25 hours after their removal. Publishing it would let a gateway that is cut off with them start the replaced version. Only a probe of the range before every overwrite could refuse it in time, which was not built. `TestOverwriteBeforeTheDrainOfItsRangeIsRefusedOrPublished` is the expected failure.
+## Before the drain
+
+An overwrite that was sent while the nodes were dead, but not yet drained, still committed and stayed pending.
+
+**Fix.** The check before the commit now probes the range, with the calls of a write that has no markers. If too many nodes fail, the new version is refused without an effect. A cluster of up to 27 nodes sends no probe, and neither does a first upload.
+
+**Test.** `TestOverwriteBeforeTheDrainOfItsRangeIsRefusedOrPublished` was the expected failure. It now compares the probe with the write for 25 to 39 dead nodes. With 49 processes, of which 36 were killed, the overwrite got 503. After their removal, the lookup, the listing and a backup succeeded.
+
+**Cost.** With 49 nodes on 3 cores of a busy machine, the median of 200 overwrites took 28, 33 and 30 ms without the probe, and 39, 31 and 35 ms with it, in alternating runs.
+
+**Still open.** The nodes can die between the probe and the markers, which is one commit. `TestOverwriteDuringTheLossOfItsRangeIsPublished` is the expected failure. No probe closes that gap. Publishing the write would let a gateway that is cut off with those nodes start the replaced version. A fix must therefore undo a pending write, with its markers, its entry of the change log and its receipt, against concurrent publishers. That was not built.

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -156,4 +157,28 @@ func TestOnlyAGatewayWithAFaultOfItsOwnIsUnready(t *testing.T) {
 	require.Never(t, func() bool {
 		return h.get(t, "/readyz").status != http.StatusOK && slow.get(t, "/readyz").status != http.StatusOK
 	}, 6*time.Second, pollInterval)
+}
+
+// The gateway misses the move of one fragment, and then lacks metadata and four other homes.
+func TestMoveLeavesAVideoReadableWithoutMetadata(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 13, Gateways: 2})
+	informed, content := h.selectGateway(1), generateContent(1, 3*segmentBytes)
+	record := informed.upload(t, "film", content)
+	playlistPath, source := h.listURIs(t, record.PlaybackPath)[0], record.Fragments[0][0]
+	paths := h.listURIs(t, playlistPath)
+	h.signalNodes(t, syscall.SIGSTOP, "gateway-0")
+	informed.send(t, http.MethodPost, "/v1/nodes/"+source+"/drain", nil).requireStatus(t, http.StatusAccepted)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.Equal(t, api.NodeDrained, informed.listNodeStates(t)[source]) }, waitTimeout, pollInterval)
+	for _, name := range slices.Concat(h.ListNames(cluster.RoleMetadata), h.ListNames(cluster.RoleController), []string{"gateway-1"}) {
+		h.Kill(name)
+	}
+	for _, servers := range record.Fragments[1:5] {
+		h.Kill(servers[0])
+	}
+	h.signalNodes(t, syscall.SIGCONT, "gateway-0")
+
+	h.waitForStatus(t, playlistPath, http.StatusOK) // The gateway has ruled out a takedown.
+	require.Equal(t, content, h.readSegments(t, paths))
+	h.requirePlayback(t, record, content)
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -215,7 +216,8 @@ func (o *operation) adoptNewerPlacement() bool {
 	}
 	o.timer.Reset(pollInterval)
 	latest := o.priority.Source.PollPlacement()
-	if latest.Generation <= o.placement.Generation {
+	// A gateway without metadata adds the copies that it has located to the same generation.
+	if cmp.Or(cmp.Compare(latest.Generation, o.placement.Generation), cmp.Compare(len(latest.Extras), len(o.placement.Extras))) <= 0 {
 		return false
 	}
 	o.placement, o.copyIndex = latest, selection.NewCopyIndex(latest)

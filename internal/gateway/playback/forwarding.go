@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
@@ -161,13 +162,19 @@ func (s *Server) openForwarded(ctx context.Context, reference video.Reference, n
 
 // isCutOffFromHomes reports whether the owner may be cut off from storage nodes that the sender reaches.
 func (s *Server) isCutOffFromHomes(version *versions.Version) bool {
-	suspectedCount := 0
-	for _, home := range version.GetPlacement().Homes {
-		if s.Reader.GetServerState(home.Node).Suspected {
-			suspectedCount++
+	placement := version.GetPlacement()
+	var reachable selection.FragmentSet
+	for _, copies := range [...][]video.Copy{placement.Homes[:], placement.Extras} { // Without metadata, a home that has moved is among Extras.
+		for _, stored := range copies {
+			if !stored.IsReplica() && stored.Range.IsWhole() && !s.Reader.GetServerState(stored.Node).Suspected {
+				reachable.Add(stored.Fragment)
+			}
+			if reachable.Count() >= video.DataFragments {
+				return false
+			}
 		}
 	}
-	return suspectedCount > video.ParityFragments
+	return true
 }
 
 // cancelWhenCutOff declines a forwarded request whose own reads are the first to find the homes unreachable.

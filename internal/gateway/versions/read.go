@@ -53,7 +53,7 @@ func readWithRefresh[T any](ctx context.Context, table *Table, version *Version,
 		if !errors.Is(err, fetch.ErrUnavailable) {
 			return result, err
 		}
-		if refreshErr := table.Refresh(ctx, version); errors.Is(refreshErr, kv.ErrNotFound) {
+		if refreshErr := table.reloadPlacement(ctx, version); errors.Is(refreshErr, kv.ErrNotFound) {
 			return result, refreshErr
 		}
 		if version.GetPlacement() == placement {

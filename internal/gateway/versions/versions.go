@@ -75,7 +75,7 @@ func (v *Version) updatePlacement(placement *video.Placement) {
 // PollPlacement implements fetch.PlacementSource. The read does not wait for metadata, which may be down.
 func (v *Version) PollPlacement() *video.Placement {
 	if due, now := v.pollAt.Load(), time.Now(); getMonotonicNanoseconds(now) >= due && v.pollAt.CompareAndSwap(due, getMonotonicNanoseconds(now.Add(pollInterval))) {
-		go v.table.Refresh(context.Background(), v) //nolint:errcheck // The next poll tries again.
+		go v.table.reloadPlacement(context.Background(), v) //nolint:errcheck // The next poll tries again.
 	}
 	return v.GetPlacement()
 }
@@ -96,7 +96,9 @@ type Table struct {
 	Lender Lender
 	// Fallback, unless nil, answers lookups without a majority. It must be set before the first one.
 	Fallback kv.Fallback
-	maxBytes int64
+	// LocateCopies, unless nil, finds the copies that a placement lacks without metadata. It must be set before the first read.
+	LocateCopies func(context.Context, *video.Placement) []video.Copy
+	maxBytes     int64
 	// siblings has the local names of the versions that another site has signed.
 	siblings *lru.Cache[video.Version, video.Version]
 

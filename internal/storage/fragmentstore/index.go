@@ -97,6 +97,21 @@ func (s *Store) GetFileSize(key video.CopyKey) (size int64, found bool) {
 	return entry.getSize(), found
 }
 
+// ListVersionCopies returns the keys of a version's copies. It performs no I/O.
+func (s *Store) ListVersionCopies(version video.Version) (keys []video.CopyKey) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	bucket, position, _ := s.index.search(packKey(video.CopyKey{Version: version}))
+	for _, stored := range (*bucket)[position:] {
+		key := stored.key.unpack()
+		if key.Version != version {
+			break
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}
+
 // isCurrent reports whether observed is still the entry of key.
 func (i *index) isCurrent(key video.CopyKey, observed entry) bool {
 	current, exists := i.get(key)

@@ -102,7 +102,9 @@ func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsReq
 	return list, nil
 }
 
-// countNewNodes counts the nodes of the roster above lastID.
+// CountNewNodes counts the nodes of the roster above lastID.
+func (s *Store) CountNewNodes(lastID video.NodeID) int { return s.removals.countNewNodes(lastID) }
+
 func (r *recentRemovals) countNewNodes(lastID video.NodeID) int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
