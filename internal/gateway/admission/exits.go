@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	maxWatchedStreams = 1 << 18
+	maxWatchedStreams, maxStreamConnections = 1 << 18, 6
 	// A connection is a player's own once it has carried only that player's stream for minOwnSpan.
 	minOwnSpan = 2 * video.SegmentDuration
 	// A player that exits closes it before the next request is due, and closeMargin covers the interval of
@@ -31,11 +32,17 @@ type ExitCounter struct {
 }
 
 type watchedStream struct {
-	// connection has carried only this stream from ownedAt to requestedAt. It is nil once another stream has used it.
-	connection           Connection
+	// connections is ordered by the latest request. A player may have one for each track, or alternate between two.
+	connections     []ownedConnection
+	requestedAt     time.Time
+	segmentDuration time.Duration
+	hasClosed       bool
+}
+
+// ownedConnection has carried only one stream from ownedAt to requestedAt.
+type ownedConnection struct {
+	Connection
 	ownedAt, requestedAt time.Time
-	segmentDuration      time.Duration
-	hasClosed            bool
 }
 
 // RecordRequest notes a request for a segment of the given duration, after which remaining is left of the video.
@@ -45,10 +52,14 @@ func (c *ExitCounter) RecordRequest(streamID uint64, connection Connection, dura
 	if c.streams == nil {
 		c.streams, c.owners = map[uint64]*watchedStream{}, map[Connection]*watchedStream{}
 	}
-	if previous := c.owners[connection]; previous != nil && previous != c.streams[streamID] {
-		c.releaseConnection(previous)
+	stream, used := c.streams[streamID], ownedConnection{connection, now, now}
+	if previous := c.owners[connection]; previous != nil {
+		index := slices.IndexFunc(previous.connections, func(owned ownedConnection) bool { return owned.Connection == connection })
+		if previous == stream {
+			used.ownedAt = previous.connections[index].ownedAt
+		}
+		c.releaseConnections(previous, index, index+1)
 	}
-	stream := c.streams[streamID]
 	if stream == nil {
 		if len(c.streams) == maxWatchedStreams {
 			return
@@ -56,19 +67,35 @@ func (c *ExitCounter) RecordRequest(streamID uint64, connection Connection, dura
 		stream = &watchedStream{}
 		c.streams[streamID] = stream
 	}
-	if stream.connection != connection {
-		c.releaseConnection(stream)
-		stream.connection, stream.ownedAt, c.owners[connection] = connection, now, stream
+	for index, owned := range slices.Backward(stream.connections) {
+		if owned.IsClosed() || index == 0 && len(stream.connections) == maxStreamConnections { // A close before a request is no exit.
+			c.releaseConnections(stream, index, index+1)
+		}
 	}
+	stream.connections, c.owners[connection] = append(stream.connections, used), stream
 	stream.requestedAt, stream.segmentDuration, stream.hasClosed = now, duration, false
 	if remaining < 2*video.SegmentDuration { // The end of a video is no departure.
-		c.releaseConnection(stream)
+		c.releaseConnections(stream, 0, len(stream.connections))
 	}
 }
 
-func (c *ExitCounter) releaseConnection(stream *watchedStream) {
-	delete(c.owners, stream.connection)
-	stream.connection = nil
+func (c *ExitCounter) releaseConnections(stream *watchedStream, firstIndex, endIndex int) {
+	for _, owned := range stream.connections[firstIndex:endIndex] {
+		delete(c.owners, owned.Connection)
+	}
+	stream.connections = slices.Delete(stream.connections, firstIndex, endIndex)
+}
+
+// hasClosedPromptly reports whether all connections are closed, and one of the player's own before its next request was due.
+func (s *watchedStream) hasClosedPromptly(now time.Time) (isPrompt bool) {
+	for _, owned := range s.connections {
+		if !owned.IsClosed() {
+			return false
+		}
+		isOwn := owned.requestedAt.Sub(owned.ownedAt) >= minOwnSpan
+		isPrompt = isPrompt || isOwn && now.Sub(owned.requestedAt) <= min(s.segmentDuration+closeMargin, maxCloseDelay)
+	}
+	return isPrompt
 }
 
 // TakeCount returns the number of exits since its previous call, which should be a second ago.
@@ -76,15 +103,13 @@ func (c *ExitCounter) TakeCount(now time.Time) (exitCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for id, stream := range c.streams {
-		switch silence := now.Sub(stream.requestedAt); {
-		case silence > exitDelay:
+		stream.hasClosed = stream.hasClosed || stream.hasClosedPromptly(now)
+		if now.Sub(stream.requestedAt) > exitDelay {
 			if stream.hasClosed {
 				exitCount++
 			}
-			c.releaseConnection(stream)
+			c.releaseConnections(stream, 0, len(stream.connections))
 			delete(c.streams, id)
-		case stream.connection != nil && silence <= min(stream.segmentDuration+closeMargin, maxCloseDelay) && stream.requestedAt.Sub(stream.ownedAt) >= minOwnSpan:
-			stream.hasClosed = stream.connection.IsClosed()
 		}
 	}
 	return exitCount

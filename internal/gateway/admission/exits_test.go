@@ -11,6 +11,36 @@ type fakeConnection struct{ isClosed bool }
 
 func (c *fakeConnection) IsClosed() bool { return c.isClosed }
 
+func TestExitOfAPlayerWithTwoConnections(t *testing.T) {
+	const lastRequestSecond, never = 20, 1000
+	for name, test := range map[string]struct {
+		// interval is that of each connection's requests. With 8, the connections alternate.
+		interval     int
+		closeSeconds [2]int
+		expected     int
+	}{
+		"exit with video and audio":   {4, [2]int{23, 23}, 1},
+		"exit with alternation":       {8, [2]int{23, 23}, 1},
+		"pause that aborts a request": {4, [2]int{never, 21}, 0},
+		"idle timeouts":               {8, [2]int{21, 25}, 0},
+	} {
+		var counter ExitCounter
+		connections, exitCount := [2]*fakeConnection{{}, {}}, 0
+		for second := range 60 {
+			now := time.Unix(int64(second), 0)
+			for index, connection := range connections {
+				if second <= lastRequestSecond && (second+4*index)%test.interval == 0 {
+					counter.RecordRequest(1, connection, 4*time.Second, time.Hour, now)
+				}
+				connection.isClosed = second >= test.closeSeconds[index]
+			}
+			exitCount += counter.TakeCount(now)
+		}
+		assert.Equal(t, test.expected, exitCount, name)
+		assert.Empty(t, counter.owners, name)
+	}
+}
+
 func TestOnlyAPromptCloseOfAnOwnConnectionIsAnExit(t *testing.T) {
 	const lastRequestSecond, never = 20, 1000
 	for name, test := range map[string]struct {
