@@ -45,3 +45,30 @@ func TestStartsThatFillBuffersRaiseTheLimitAfterAShortageOfCPUTime(t *testing.T)
 		f.playViewers(viewerCount, 0, time.Second)
 	}
 }
+
+// countRefusalsAfterSlowdown offers 10 starts a second from 10 s after a saturation at 70% of the usual throughput.
+// From its end, the gateway has the given wake-up delay. Each admitted start fills a buffer.
+func countRefusalsAfterSlowdown(wakeupDelay time.Duration) (refusedCount int) {
+	const startsPerSecond, bufferSegmentCount = 10, 7
+	f, viewerCount := newFixture(), 280
+	f.setStates(ServerState{})
+	f.playViewers(400, 0, time.Minute)
+	f.wakeupDelay = 200 * time.Millisecond
+	f.playViewers(viewerCount, 0, time.Minute)
+	f.wakeupDelay = wakeupDelay
+	f.playViewers(viewerCount, 0, 10400*time.Millisecond) // At whole seconds, the tracker's slots omit the latest viewers.
+	for range 10 {
+		admittedCount := f.countAdmitted(startsPerSecond)
+		viewerCount, refusedCount = viewerCount+admittedCount, refusedCount+startsPerSecond-admittedCount
+		for range bufferSegmentCount * admittedCount {
+			f.config.Tracker.RecordDelivery(f.placement, demand.Delivery{PlayedAt: f.now.Add(30 * time.Second)})
+		}
+		f.playViewers(viewerCount, 0, time.Second)
+	}
+	return refusedCount
+}
+
+func TestLimitEndsOnceNoWorkWaits(t *testing.T) {
+	assert.Zero(t, countRefusalsAfterSlowdown(0))
+	assert.Equal(t, 100, countRefusalsAfterSlowdown(20*time.Millisecond), "short waits mean that the gateway is still near its capacity")
+}

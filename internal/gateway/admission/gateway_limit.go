@@ -14,6 +14,10 @@ const (
 	minBacklogCount, minBacklogSeconds = 16, 0.1
 	// The gateway is saturated if saturatedShare of about the last sampleWindow samples had a backlog.
 	saturatedShare, sampleWindow = 0.7, 30
+	// Work waits from minWaitingCount tasks, or a wake-up delay of minWaitingDelay. If it does in under maxWaitingShare
+	// of the samples, the gateway uses at most maxIdleUtilization of its capacity.
+	minWaitingCount, minWaitingDelay    = 4, 5 * time.Millisecond
+	maxWaitingShare, maxIdleUtilization = 0.1, 0.85
 	// throughputShare of the saturated throughput may be committed. The rest refills buffers.
 	throughputShare = 0.92
 	// limitMargin covers the starts that arrive before other gateways have learned that the limit is reached.
@@ -29,8 +33,8 @@ const (
 // for them, their throughput is their capacity. Starts saturate a gateway before its viewers do, because
 // they fill buffers, so the limit is known before it is passed.
 type gatewayLimit struct {
-	backlogShare float64
-	// throughput is the objects per second at saturatedAt, or the highest since then.
+	backlogShare, waitingShare float64
+	// throughput is the objects per second at saturatedAt, or the highest that has been shown to be possible since then.
 	throughput float64
 	// byteThroughput is the same in bytes per second.
 	byteThroughput  float64
@@ -49,7 +53,16 @@ func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, ra
 	} else {
 		l.usualThroughput = max(l.usualThroughput*(1-SampleInterval.Seconds()/usualTime.Seconds()), deliveredRate)
 	}
-	l.throughput, l.byteThroughput = max(l.throughput, deliveredRate), max(l.byteThroughput, rates.DeliveredBytes)
+	l.waitingShare -= l.waitingShare / sampleWindow
+	if waitingCount >= minWaitingCount || wakeupDelay >= minWaitingDelay {
+		l.waitingShare += 1.0 / sampleWindow
+	}
+	// A gateway that refuses every start delivers no more than before, so only its empty queues show that a shortage has ended.
+	utilization := 1.0
+	if l.waitingShare < maxWaitingShare {
+		utilization = maxIdleUtilization
+	}
+	l.throughput, l.byteThroughput = max(l.throughput, deliveredRate/utilization), max(l.byteThroughput, rates.DeliveredBytes/utilization)
 	if hasBacklog && l.isSaturated() {
 		if now.Sub(l.saturatedAt) > maxRelaxationTime {
 			l.saturatedFor = 0
