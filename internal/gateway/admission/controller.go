@@ -107,7 +107,8 @@ func (c *Controller) Admit(placement *video.Placement) *Hold {
 	defer c.mutex.Unlock()
 	c.offeredSincePlan += demand.EstimateViewerRate(placement) * c.plan.getClusterBudget(placement).Cost
 	draw := c.config.DrawUniform()
-	if lacking := c.decide(placement, draw); lacking != "" {
+	if lacking := c.decide(placement, draw, false); lacking != "" {
+		c.planned.addHold(placement.Version)
 		return &Hold{c.nextPlan, lacking, placement, draw}
 	}
 	return nil
@@ -117,23 +118,33 @@ func (c *Controller) Admit(placement *video.Placement) *Hold {
 func (c *Controller) AdmitHeld(hold *Hold) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hold.Resource = c.decide(hold.placement, hold.draw)
+	hold.Resource = c.decide(hold.placement, hold.draw, c.planned.countHolds(hold.placement.Version) == 1)
 	return hold.Resource == ""
 }
 
-// decide admits a start, or returns the resource that it lacks.
-func (c *Controller) decide(placement *video.Placement, draw float64) (lacking api.Resource) {
+// decide admits a start, or returns the resource that it lacks. isSoleHold means that it was held, and no other of its video.
+func (c *Controller) decide(placement *video.Placement, draw float64, isSoleHold bool) (lacking api.Resource) {
 	if c.config.Enabled {
 		if c.config.Tracker.IsStalling(placement) {
 			return c.explainLateness(placement)
 		}
-		if lacking = c.reserve(placement, draw); lacking != "" {
+		if lacking = c.reserve(placement, draw, isSoleHold); lacking != "" {
 			return lacking
 		}
 	}
 	c.config.Tracker.RecordStart(placement)
 	c.recovery.startedRate += demand.EstimateViewerRate(placement)
 	return ""
+}
+
+// IsLateDespiteHeadroom reports whether this gateway refuses all starts because its segments are late, while the plan
+// has room for them. The cause may then be its own network, and another gateway can take the start.
+func (c *Controller) IsLateDespiteHeadroom() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	budget := c.plan.Admission.Budget
+	hasHeadroom := c.config.Now().Sub(c.planned.start) < staleAge && budget.Headroom > planSeconds*budget.OfferedLoad
+	return c.config.Enabled && hasHeadroom && c.config.Tracker.AreSeveralVideosStalling()
 }
 
 // explainLateness returns the likely cause of late segments.
@@ -151,7 +162,7 @@ func (c *Controller) explainLateness(placement *video.Placement) api.Resource {
 }
 
 // reserve debits a start if the gateway, the cluster and the video have the headroom for it.
-func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking api.Resource) {
+func (c *Controller) reserve(placement *video.Placement, draw float64, isSoleHold bool) (lacking api.Resource) {
 	now, rate := c.config.Now(), demand.EstimateViewerRate(placement)
 	if now.Sub(c.reported.start) > reportLag {
 		c.reported.startInterval(now, reportLag)
@@ -181,6 +192,8 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) (lacking 
 	case (states.isCongested() || c.recovery.areMostStalled(now)) && c.plan.getCachedHeadroom(placement).Headroom == 0:
 		return api.ResourceDiskQueues
 	case fitsPlan && fitsVideo(&c.planned, videoBudget):
+	case fitsPlan && isSoleHold && videoBudget.OfferedLoad == 0 && videoBudget.Cost*(c.planned.getRate(placement.Version)+rate) <= videoBudget.Headroom:
+		// The shares guard against a surge on all gateways, which would have brought further starts during the hold.
 	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):
 	case age >= staleAge && c.isWithinShare(c.plan.estimateClusterBudget(placement, &states), c.reported.getLoad(), rate, draw) &&
 		fitsVideo(&c.reported, c.plan.estimateVideoBudget(placement, &states)):

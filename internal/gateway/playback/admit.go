@@ -41,7 +41,7 @@ func (s *Server) admitStart(ctx context.Context, placement *video.Placement) err
 
 // isFull reports whether this gateway's own resources allow no start.
 func (s *Server) isFull() bool {
-	return s.lacksDescriptors.Load() || s.admission.IsAtGatewayLimit() || s.Versions.IsFull()
+	return s.lacksDescriptors.Load() || s.admission.IsAtGatewayLimit() || s.admission.IsLateDespiteHeadroom() || s.Versions.IsFull()
 }
 
 // refuseStart counts a refusal, and returns its problem.

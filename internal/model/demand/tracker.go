@@ -231,10 +231,24 @@ func (t *Tracker) RecordStart(placement *video.Placement) {
 // The latter also covers the limits that are not disks, such as the network.
 func (t *Tracker) IsStalling(placement *video.Placement) (isStalling bool) {
 	t.update(placement, func(counts *videoCounts, _ time.Time) {
-		others := lateness{requests: t.recent.requests, late: t.recent.late - t.mostLate}
-		isStalling = counts.recent.isStalling() || others.isStalling()
+		isStalling = counts.recent.isStalling() || t.areSeveralStalling()
 	})
 	return isStalling
+}
+
+// AreSeveralVideosStalling reports whether IsStalling holds for every video.
+func (t *Tracker) AreSeveralVideosStalling() bool {
+	now := t.now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advance(now)
+	return t.areSeveralStalling()
+}
+
+// areSeveralStalling requires the mutex.
+func (t *Tracker) areSeveralStalling() bool {
+	others := lateness{requests: t.recent.requests, late: t.recent.late - t.mostLate}
+	return others.isStalling()
 }
 
 // RequestRates are objects per second, of all videos of one gateway.
