@@ -8,6 +8,6 @@
 
 **Fix.** The miss itself remains. The promoted site's health warns until a mirror has seen its predecessor as a standby, or `site forget` gives that up.
 
-**Test.** `TestHealthOfAPromotedSiteReportsItsPredecessor`.
+**Test.** `TestHealthOfAPromotedSiteReportsItsPredecessor`. `TestFormerPrimaryStopsServingWhatItsSuccessorHasDeleted` is expected to fail.
 
 **Cost.** After `site demote` alone, the warning stays until the failback starts.

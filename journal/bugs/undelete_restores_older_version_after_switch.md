@@ -6,6 +6,9 @@ Open.
 
 **Cause.** The mirror copies no bytes of a deleted video.
 
-**Attempt.** None. A fix must copy the last entry of the trash, with a commit order above the standby's entries and below its delete, which a rebuild relies on.
+**Attempt.** A snapshot now names the version that an undelete restores, and the receiver makes that its entry if it has the bytes. That fixes a rollback before the delete (`TestUndeleteAfterASwitchKeepsARollback`), but not an upload.
+The first version also replaced an entry that the sender lacks. The failback then restored the older version on both sites, and seed 218 of the histories lost a version that only this trash kept.
+
+The copy of the bytes was not built. The mirror's route would have to serve a deleted video, which no route does, and a delete could then no longer end a transfer.
 
 **Test.** `TestUndeleteAfterASwitchRestoresTheLastVersion` is expected to fail.

@@ -303,6 +303,8 @@ func TestResultOfAFailbackDependsOnNoClock(t *testing.T) {
 		"unmirrored upload":                     {"upload, mirror, upload, promote", "v1 IsWithdrawn:false", 2, false},
 		"rollback to an expired version":        {"upload, mirror, upload, mirror, rollback, promote, promoted expire", "v0 IsWithdrawn:false", 2, false},
 		"expiry of a rollback's target":         {"upload, mirror, upload, mirror, promote, promoted rollback, former expire", "v0 IsWithdrawn:false", 2, false},
+		"rollback after both expiries":          {"upload, mirror, upload, promote, promoted upload, promoted expire, former rollback, former expire", "v2 IsWithdrawn:false", 2, true},
+		"expiry beside an upload":               {"upload, upload, mirror, promote, promoted expire, promoted upload, former expire", "v2 IsWithdrawn:false", 2, false},
 		"undelete before the checkpoint":        {"upload, mirror, delete, mirror, undelete, wait, checkpoint, promote", "v0 IsWithdrawn:false", 1, false},
 		"pending delete":                        {"upload, mirror, delete, wait, checkpoint, promote", "absent", 0, false},
 		"pending withdrawal":                    {"upload, mirror, withdraw, wait, checkpoint, promote", "v0 IsWithdrawn:true", 1, false},
@@ -357,6 +359,21 @@ func TestEstimatedFailbackDependsOnNoClock(t *testing.T) {
 	})
 }
 
+func TestEstimatedFailbackKeepsAPendingTakedown(t *testing.T) {
+	for takedown, expected := range map[string]string{"delete": "v1 IsWithdrawn:false", "withdraw": "v1 IsWithdrawn:true"} {
+		t.Run(takedown, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSimulation(t, 0, videoIDs[:1])
+				defer s.stop()
+				s.omitsBases = true
+				s.runHistory("upload, mirror, " + takedown + ", wait, checkpoint, promote, promoted upload, failback")
+				require.Contains(t, s.describeVideo(s.primary, s.ids[0]), expected)
+				require.NotContains(t, s.readPermissions(s.primary, s.ids[0]), "v0")
+			})
+		})
+	}
+}
+
 func TestFailbackKeepsARollbackWhoseReplacedVersionHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation(t, 0, videoIDs[:1])
@@ -366,9 +383,7 @@ func TestFailbackKeepsARollbackWhoseReplacedVersionHasExpired(t *testing.T) {
 		s.demoteSite(s.standby, api.StandbyUpdate{})
 		s.sendSnapshot(s.standby, s.primary, true, true)
 		require.Contains(t, s.describeVideo(s.primary, s.ids[0]), "v2 ")
-		if !(&partition{simulation: s, promoted: s.primary}).hasConflict(s.ids[0]) {
-			t.Skip("known issue failback_ignores_rollback_after_expiry: the former primary's rollback is dropped without a conflict")
-		}
+		require.True(t, (&partition{simulation: s, promoted: s.primary}).hasConflict(s.ids[0]))
 	})
 }
 

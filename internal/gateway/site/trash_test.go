@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -96,6 +97,19 @@ func TestStandbyDistinguishesARestoredDeleteFromThatOfAClient(t *testing.T) {
 	}
 }
 
+func TestUndeleteAfterASwitchKeepsARollback(t *testing.T) {
+	for _, history := range []string{"rollback, delete, mirror, promote, promoted undelete", "promote, former rollback, former delete, failback, undelete, mirror"} {
+		t.Run(history, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSimulation(t, 0, videoIDs[:1])
+				defer s.stop()
+				s.runHistory("upload, upload, mirror, " + history)
+				require.Contains(t, s.describeVideo(s.standby, s.ids[0]), "v0 IsWithdrawn:false")
+			})
+		})
+	}
+}
+
 func TestUndeleteAfterASwitchRestoresTheLastVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation(t, 0, videoIDs[:1])
@@ -104,6 +118,19 @@ func TestUndeleteAfterASwitchRestoresTheLastVersion(t *testing.T) {
 		if restored := s.describeVideo(s.standby, s.ids[0]); !strings.HasPrefix(restored, "v1 ") {
 			require.Contains(t, restored, "v0 ")
 			t.Skipf("known issue undelete_restores_older_version_after_switch: the video is %q, expected v1", restored)
+		}
+	})
+}
+
+func TestFormerPrimaryStopsServingWhatItsSuccessorHasDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, mirror, promote, promoted delete")
+		require.Empty(t, s.readPermissions(s.standby, s.ids[0]))
+		time.Sleep(2 * DefaultLease)
+		if site := s.primary.getSite(t); site.Role == api.RolePrimary && s.readPermissions(s.primary, s.ids[0])["v0"] {
+			t.Skip("known issue former_primary_misses_takedowns: it serves the video, and has no lease that could end")
 		}
 	})
 }

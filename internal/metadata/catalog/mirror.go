@@ -135,6 +135,7 @@ func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
 			record.LinkGaps.Add(video.OrderRange{Last: s.ErasureOrder})
 		}
 		snapshot.Current, state.Current = &record, &record
+		snapshot.ExpiredSinceCommit = slices.DeleteFunc(slices.Clone(s.Expired), func(version video.Version) bool { return s.RemovalOrders[version] <= record.GetCommitOrder() })
 	}
 	var deletedAt time.Time
 	for index, version := range s.Versions {
@@ -160,6 +161,9 @@ func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
 	if snapshot.Current == nil {
 		restrictions := s.GetRestrictions(now)
 		snapshot.Deletion, snapshot.DeletedAvailability, snapshot.AvailabilityOrder = restrictions.Deletion, restrictions.Availability, restrictions.AvailabilityOrder
+		if entries := s.getState().ListTrashEntries(now); len(entries) > 0 {
+			snapshot.TrashEntry = entries[0].Version
+		}
 	}
 	return snapshot
 }

@@ -41,6 +41,8 @@ type Base struct {
 	DenyListHash uint64             `cbor:"4,keyasint,omitempty"`
 	// Orders are those of the site that was the primary.
 	Orders TakedownOrders `cbor:"5,keyasint,omitzero"`
+	// CurrentOrder is at least that site's commit order of Current, or 0 if that is unknown.
+	CurrentOrder uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // BaseVersion is a current or retained version of a Base.
@@ -55,7 +57,7 @@ type BaseVersion struct {
 func NewBase(s *Snapshot) Base {
 	base := Base{Availability: s.GetAvailability(), DenyListHash: hashDenyList(&s.DenyList), Orders: s.GetTakedownOrders()}
 	if s.Current != nil {
-		base.Current = s.Current.Version
+		base.Current, base.CurrentOrder = s.Current.Version, s.Current.GetCommitOrder()
 	}
 	for _, version := range s.Versions {
 		base.Versions = append(base.Versions, BaseVersion{Version: version.Version, PatternHash: hashPatterns(version.Patterns), IsTrashed: s.IsTrashed(&version)})
@@ -110,6 +112,9 @@ func (b *Base) FindWrites(s *Snapshot) Writes {
 	for _, version := range s.Versions { // A later upload shows a rollback to the same version.
 		writes.HasVersion = writes.HasVersion || s.Current != nil && version.CreatedAt.After(s.Current.CreatedAt) && b.findVersion(version.Version) == nil && !s.IsTrashed(&version)
 	}
+	if s.Current != nil && b.CurrentOrder > 0 && video.IsLaterCommit(s.Current.GetCommitOrder(), b.CurrentOrder) { // So does its expiry.
+		writes.HasVersion = writes.HasVersion || slices.ContainsFunc(s.ExpiredSinceCommit, func(version video.Version) bool { return b.findVersion(version) == nil })
+	}
 	for _, shared := range b.Versions {
 		if version := s.FindVersion(shared.Version); version != nil {
 			writes.HasFiles = writes.HasFiles || hashPatterns(version.Patterns) != shared.PatternHash
@@ -122,7 +127,7 @@ func (b *Base) FindWrites(s *Snapshot) Writes {
 
 // findChanges is FindWrites for either site. It misses a takedown that has changed nothing.
 func (b Base) findChanges(s *Snapshot) Writes {
-	b.Orders = s.GetTakedownOrders()
+	b.Orders, b.CurrentOrder = s.GetTakedownOrders(), 0
 	return b.FindWrites(s)
 }
 
@@ -186,7 +191,7 @@ func EstimateDivergence(local, former *Snapshot, site video.Site) Divergence {
 	switch isKnown := former.Current == nil || local.FindVersion(former.Current.Version) != nil || local.HasRemoved(former.Current.Version); {
 	case local.getOrder() < promotionOrder:
 		base = NewBase(local)
-	case former.getOrder() < mirroredOrder && isKnown:
+	case former.getOrder() < mirroredOrder && isKnown && !lacksLastTakedown(local, former):
 		base = NewBase(former)
 	}
 	hasLocalFiles := getFileOrder(local) >= promotionOrder
@@ -214,6 +219,16 @@ func EstimateDivergence(local, former *Snapshot, site video.Site) Divergence {
 	writes.IsDeleted = writes.IsDeleted || writes.HasDelete && local.Current == nil
 	writes.HasAvailability = writes.HasAvailability || local.GetTakedownOrders().Availability >= promotionOrder
 	return Divergence{Base: base, Writes: writes, IsEstimate: true}
+}
+
+// lacksLastTakedown reports whether local has certainly not applied the delete or the availability that is in force on former, which may
+// have been pending at the last checkpoint. The mirror keeps the local orders at or above those that it has applied.
+func lacksLastTakedown(local, former *Snapshot) bool {
+	if former.Current == nil {
+		return local.Current != nil && video.IsLaterCommit(former.DeletionOrder, local.DeletionOrder)
+	}
+	sibling := local.FindVersion(former.Current.Version)
+	return sibling != nil && former.GetAvailability().Restricts(local.GetAvailability()) && video.IsLaterCommit(former.Current.GetCommitOrder(), sibling.CommitOrder)
 }
 
 // getLowestOrder returns that of a write that may have followed checkpointTime, which is zero without a checkpoint.

@@ -66,7 +66,7 @@ func (m *merger) selectCurrent() {
 			m.addConflict("the former primary has changed a video that was deleted here; it stays in the trash")
 		}
 	case !local.HasVersion && former.IsDeleted:
-		if m.merged.Current = nil; m.base.Current != (video.Version{}) && (local.HasAvailability || local.HasFiles) {
+		if m.merged.Current, m.merged.TrashEntry = nil, m.Former.TrashEntry; m.base.Current != (video.Version{}) && (local.HasAvailability || local.HasFiles) {
 			m.addConflict("the former primary has deleted a video that was changed here; it is in the trash")
 		}
 	case !local.HasVersion:

@@ -88,6 +88,9 @@ func (a Mirror) apply(t *transition) error {
 		if a.restrictTrash(t); len(t.Changes) == 0 {
 			Restrict{Restrictions: a.Source.GetTrashRestrictions()}.restrictTrash(t)
 		}
+		if len(t.Changes) == 0 {
+			return a.alignTrashEntry(t)
+		}
 		return nil
 	case t.Current == nil && a.repeatDeletes(t):
 		return nil

@@ -43,6 +43,18 @@ func (a Mirror) alignRetained(t *transition) {
 	}
 }
 
+// alignTrashEntry makes an undelete restore the source's version if that is stored. A rollback before the source's delete was not mirrored.
+func (a Mirror) alignTrashEntry(t *transition) error {
+	entries, successor := t.ListTrashEntries(t.Now), t.FindSibling(a.Source.TrashEntry)
+	if len(entries) == 0 || successor == nil || !successor.Deletion.IsZero() || !t.IsTrashed(successor) ||
+		successor.Version.IsSibling(entries[0].Version) || !successor.FirstCreatedAt.Equal(entries[0].FirstCreatedAt) {
+		return nil
+	} else if a.Source.FindVersion(entries[0].Version) == nil { // The source has not preferred its version to this one, which only this trash keeps.
+		return nil
+	}
+	return ReplaceTrashEntry{Entry: entries[0].Version, Successor: successor.Version}.apply(t)
+}
+
 // setDeletion makes record an entry of the trash, once TrashOrder covers it.
 func (a Mirror) setDeletion(t *transition, record *video.Record) {
 	record.Availability, record.LinkGaps = t.Current.Availability, t.Current.LinkGaps

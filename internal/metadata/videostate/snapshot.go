@@ -29,6 +29,10 @@ type Snapshot struct {
 	DenyList video.DenyList  `cbor:"7,keyasint,omitzero"`
 	// Divergence is set by a site that was promoted, and demoted again before its merge.
 	Divergence *Divergence `cbor:"12,keyasint,omitempty"`
+	// TrashEntry is the version that an undelete restores, or zero.
+	TrashEntry video.Version `cbor:"13,keyasint,omitzero"`
+	// ExpiredSinceCommit has those of Expired whose removal has followed the last commit of Current.
+	ExpiredSinceCommit []video.Version `cbor:"14,keyasint,omitempty"`
 }
 
 // SnapshotVersion has the patterns of a version's public files, and what its copy needs.
