@@ -47,6 +47,26 @@ func TestFailbackReturnsNoDeleteToItsOrigin(t *testing.T) {
 	}
 }
 
+func TestEstimatedFailbackReturnsNoDeleteToItsOrigin(t *testing.T) {
+	for history, isLastDelete := range map[string]bool{"promote, failback": true, "promote, former delete, failback": false} {
+		t.Run(history, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSimulation(t, 0, videoIDs[:1])
+				defer s.stop()
+				s.runHistory("upload, mirror")
+				origin, ctx := s.primary.catalog, catalog.WithActor(t.Context(), video.Actor{TokenName: "client"})
+				require.NoError(t, origin.DeleteVideo(catalog.WithObjectDelete(ctx, video.ObjectDelete{Key: "master.m3u8"}), s.ids[0]))
+				s.runHistory("promote, failback, wait")
+				s.omitsBases = true
+				s.runHistory(history)
+				lookup, err := origin.LookUpVideo(t.Context(), s.ids[0])
+				require.NoError(t, err)
+				require.Equal(t, isLastDelete, lookup.Trashed != nil)
+			})
+		})
+	}
+}
+
 func TestUncopiedTrashCausesNoConflict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation(t, 0, videoIDs[:1])

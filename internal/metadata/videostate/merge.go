@@ -54,7 +54,7 @@ func (m *merger) addConflict(format string, arguments ...any) {
 func (m *merger) selectCurrent() {
 	theirs, local, former := m.Former.Current, &m.localWrites, &m.formerWrites
 	hasFormerVersion := theirs != nil && former.HasVersion
-	if former.HasDelete {
+	if former.HasDelete && !m.hasSameLastDelete() {
 		m.merged.DeletionOrder, m.merged.Deleter, m.merged.Deletion = max(m.Local.DeletionOrder, m.Former.DeletionOrder), m.Former.Deleter, m.Former.Deletion
 	}
 	switch {
@@ -84,6 +84,12 @@ func (m *merger) selectCurrent() {
 	case theirs != nil && (former.HasVersion || former.HasDelete) && !theirs.Version.IsSibling(*m.Divergence.Current):
 		m.addConflict("both sites have written; version %s of the former primary is retained, or in a trash if it was taken down here", theirs.GetPublicVersion())
 	}
+}
+
+// hasSameLastDelete reports whether the last delete of the former primary is the one that has made the last entry of the local trash. Each site has its own order for it.
+func (m *merger) hasSameLastDelete() bool {
+	deletedAt := m.Former.Deletion.DeletedAt
+	return !deletedAt.IsZero() && deletedAt.Equal(m.Local.Deletion.DeletedAt) && m.Former.Deletion.RepeatedAt.IsZero() && m.Former.findLastDeleted() != nil
 }
 
 // isNew disregards the trash, which a mirror does not copy.
