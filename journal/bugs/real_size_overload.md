@@ -14,3 +14,6 @@
 **Test.** `TestDiskWithLargeReadsIsMeasured`, `TestLongReplicaTakesSeveralPiecesOfASlab`, `TestLoadFindsARangeInSeveralPieces`.
 
 **What failed.** The suspects were `ThrottleReads` and the table of manifests. In a traced trial, no read waited for the gateway's memory, and no manifest was read during the measurement.
+
+`ThrottleReads` can still lower the limit to 64 MiB, or 26 real segments. `TestThrottledLimitRecoversWithinTheViewersBuffers` starts there, with 2,650 viewers and reads of 300 ms.
+The limit grows by a factor of e in 10 s, and no segment is delayed by more than 11.7 s. Reads start in deadline order, so the viewers with full buffers take that delay. The rule was left as it is.

@@ -2,12 +2,16 @@ package segmentcache
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -53,5 +57,30 @@ func TestGatewaysThatWaitForEachOthersReadsDoNotDeadlock(t *testing.T) {
 		}
 		require.Equal(t, []error{nil, nil}, []error{<-errs, <-errs})
 		require.Zero(t, caches[0].reading.usedBytes+caches[1].reading.usedBytes)
+	})
+}
+
+// The gateway has the documented sizing and real segment sizes. Its congestion lasts until the limit is at its minimum.
+func TestThrottledLimitRecoversWithinTheViewersBuffers(t *testing.T) {
+	const viewerCount, segmentBytes, readTime, bufferTime = 2650, 2_500_000, 300 * time.Millisecond, 30 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		cache, startedAt := New(0, 3e9), time.Now()
+		cache.ThrottleReads()
+		var group sync.WaitGroup
+		delays := make([]time.Duration, viewerCount)
+		for viewer := range viewerCount {
+			group.Go(func() {
+				for offset := video.SegmentDuration * time.Duration(viewer) / viewerCount; offset < 40*time.Second; offset += video.SegmentDuration {
+					dueAt := startedAt.Add(offset)
+					time.Sleep(time.Until(dueAt))
+					assert.NoError(t, cache.reading.acquire(t.Context(), segmentBytes, dueAt.Add(bufferTime)))
+					time.Sleep(readTime)
+					cache.reading.release(segmentBytes)
+					delays[viewer] = max(delays[viewer], time.Since(dueAt))
+				}
+			})
+		}
+		group.Wait()
+		require.Less(t, slices.Max(delays), bufferTime/2)
 	})
 }
