@@ -6,10 +6,13 @@
 
 **Cause** Each `proxy_pass` uses HTTP, and the manual had no step for HTTPS. A plain change of the scheme would verify no certificate, which is nginx's default.
 
-**Fix** The configuration verifies the gateways' certificate, and the manual has the step that selects HTTPS.
+**Fix** The manual has one command that selects HTTPS and enables the verification of the gateways' certificate.
 
 **Test** `TestProxyVerifiesTheCertificateOfAGateway`, which fails without the verification. The script had accepted a mere mention in the manual; it now applies the step and needs 200 from a real gateway.
 
 **Cost** None with HTTP.
+
+**What failed** The verification was first always on, on the guess that nginx ignores it for HTTP. A `proxy_pass` with a variable makes it load the authorities anyway, so it did not start without Debian's file.
+A model-run tester found that (`test/repro/nginx_needs_ca_bundle.py`).
 
 **Rejected** A variable for the scheme. With a variable, `proxy_pass` treats its URI differently, which the subrequests and named locations depend on.

@@ -26,7 +26,7 @@ def run_schedule(cluster):
                 return False
 
         assert wait_until(is_playing_directly, 30, 0.5), "the gateway starts no stream over HTTPS"
-        replacements = {"http://vodstore_": "https://vodstore_", "/etc/ssl/certs/ca-certificates.crt": certificate}
+        replacements = {"#https ": "", "http://vodstore_": "https://vodstore_", "/etc/ssl/certs/ca-certificates.crt": certificate}
     nginx.start_proxy(cluster, replacements=replacements)
     time.sleep(1)
     statuses = [send_request(cluster.proxy_port, "GET", path).status for path in (playback_path, "/watch")]

@@ -48,7 +48,7 @@ func (c *Cluster) StartProxyWithTokenCheck(t *testing.T) (origin string) {
 
 // StartProxyForHTTPS is StartProxyFor with the steps of docs/access.md for a gateway that has a certificate.
 func (c *Cluster) StartProxyForHTTPS(t *testing.T, address, certificateName, authorityPath string) (origin string) {
-	return c.startNginx(t, []string{address}, "http://vodstore_", "https://vodstore_", "video.example.com", certificateName, "/etc/ssl/certs/ca-certificates.crt", authorityPath)
+	return c.startNginx(t, []string{address}, "#https ", "", "http://vodstore_", "https://vodstore_", "video.example.com", certificateName, "/etc/ssl/certs/ca-certificates.crt", authorityPath)
 }
 
 // startNginx edits the configuration with replacements, which are pairs of old and new text.
