@@ -12,19 +12,23 @@
 **Fix.**
 
 - Excess reads have the class of downloads. Gateways no longer report them, because the planner compares reports with the foreground time.
-- A seek beside 6 loading requests of its stream is excess. A player aborts its requests when it seeks.
+- Beside 6 loading requests of its stream, a seek reads nothing ahead. After 30 such seeks, all but one in 4 s are excess.
 - An excess request that continues no track suspends the stream's rate for 2 s.
 - After 10 seeks, only one in 4 s reads ahead. The next request in order opens the window.
 
 | Refused of 90 starts, one run each | 8 URLs | 20 URLs |
 | --- | --- | --- |
 | Before | 40 | Not run |
-| Without the rule on loading requests | 12 | 45 of the first 46 |
-| With all rules | 0 | 0 |
+| With all rules | 0 | 1 |
 
-**What failed.** Rules on the rate alone. The clients wait for their responses, so on saturated disks 20 streams stay under 2 requests a second and never count as excess.
+**What failed.** Rules on the rate alone. The clients wait for their responses, so on saturated disks 20 streams stay under 2 requests a second and never count as excess. 45 of the first 46 starts were refused.
 Charging a seek more tokens was not tried, because one viewer who scrubs at 2 seeks a second must stay urgent.
 
-**Test.** The script, `TestSeekBesideManyLoadingRequestsIsExcess`, `TestExcessReadsAreNoForegroundWork`, `TestExcessReadsAreNotReported`, `TestFrequentSeeksOpenFewWindows` and `TestRateReturnsSoonAfterExcessSeeks`.
+**Bugs of the fix.**
 
-**Cost.** Excess requests share the downloads' disk time, and are not hedged. On saturated disks that is 2%, so the clients of a shared URL wait longer than before. A frequent seek after which the viewer stays takes one more operation.
+- For 28 minutes on the main branch, every excess read failed with 503: it had no deadline, from which its timeout was derived. The script passed, because it did not check the shared streams' clients. It does now. Another model found this.
+- [aborted_seeks_make_last_seek_excess](aborted_seeks_make_last_seek_excess.md).
+
+**Test.** The script, `TestExcessRequestsAreServedOnEveryGateway`, `TestSeekBesideManyLoadingRequestsIsExcess`, `TestExcessReadsAreNoForegroundWork`, `TestExcessReadsAreNotReported`, `TestFrequentSeeksOpenFewWindows` and `TestRateReturnsSoonAfterExcessSeeks`.
+
+**Cost.** Excess requests share the downloads' disk time, and are not hedged. On saturated disks that is 2%, so the clients of a shared URL wait longer than before. In the script they get about 7 to 10 segments a second while replicas are built, and 27 otherwise. With 20 URLs, 36 of 727 requests then took over a minute. A frequent seek after which the viewer stays takes one more operation.

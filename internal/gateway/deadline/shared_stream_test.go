@@ -1,6 +1,7 @@
 package deadline
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -52,4 +53,25 @@ func TestRetryOfAStalledViewerIsNoSeek(t *testing.T) {
 	require.False(t, advanceStream(&stream, 4, 404, stalled).IsSeek)
 	require.False(t, advanceStream(&stream, 15, 404, stalled).IsSeek)
 	require.True(t, advanceStream(&stream, 16, 800, stalled).IsSeek)
+}
+
+// A proxy completes the requests that its player has aborted.
+func TestScrubbingBehindAProxyIsNoExcess(t *testing.T) {
+	var stream Stream
+	for index := range 30 {
+		request := Request{Start: time.Duration(index) * 2 * time.Minute, Duration: 4 * time.Second, pendingCount: index}
+		require.False(t, stream.Advance(request, getTime(float64(index)/20)).IsExcess, "seek %d", index)
+	}
+}
+
+func TestParallelRequestsFillALongBuffer(t *testing.T) {
+	const parallelCount = 8
+	var stream Stream
+	random := rand.New(rand.NewPCG(1, 1))
+	for first := 0; first < 144; first += parallelCount {
+		for _, offset := range random.Perm(parallelCount) {
+			request := Request{Start: time.Duration(first+offset) * 4 * time.Second, Duration: 4 * time.Second, pendingCount: parallelCount - 1}
+			require.False(t, stream.Advance(request, getTime(float64(first)/20)).IsExcess, "segment %d", first+offset)
+		}
+	}
 }

@@ -41,10 +41,12 @@ const (
 	// An excess request that continues no track suspends the stream's rate for excessPenalty. Each of the few
 	// requests that the many clients of a shared stream could be granted would cost as much as a start.
 	excessPenalty = 2 * time.Second
-	// A player aborts its requests when it seeks, so a seek beside maxPendingCount requests is another client's.
-	maxPendingCount = 6
-	// A seek opens a window once in seekWindowInterval, after a burst of maxSeekWindowBurst.
-	seekWindowInterval, maxSeekWindowBurst = 4 * time.Second, 10
+	// After a burst, one seek in seekInterval opens a window. The same rate limits the seeks beside maxPendingCount loading
+	// requests, which are other clients', or those that a proxy completes for a player that scrubs.
+	seekInterval                                                = 4 * time.Second
+	maxSeekWindowBurst, maxConcurrentSeekBurst, maxPendingCount = 10, 30, 6
+	// Parallel requests overtake each other by up to maxParallelDistance.
+	maxParallelDistance = time.Minute
 )
 
 // Request is a request for the media time [Start, Start+Duration) of one rendition.
@@ -102,7 +104,7 @@ type Stream struct {
 	steadySlack time.Duration
 	// Filling a buffer, other files and trick play have buckets of their own, so that none delays a seek.
 	segmentTokens, fillTokens, fileTokens, pictureTokens tokenBucket
-	seekWindowTokens                                     tokenBucket
+	seekWindowTokens, concurrentSeekTokens               tokenBucket
 }
 
 // RecordStart notes that this gateway has admitted the stream.
@@ -111,6 +113,7 @@ func (s *Stream) RecordStart(now time.Time) { s.startedAt = now }
 // Advance records a request and returns its timing.
 func (s *Stream) Advance(request Request, now time.Time) Timing {
 	s.renditions |= 1 << (request.Rendition & 63)
+	isParallel := request.pendingCount > 1 && (request.Start-s.end).Abs() <= min(time.Duration(request.pendingCount+1)*request.Duration, maxParallelDistance)
 	isRetry := s.findCursor(request.Start+request.Duration) >= 0
 	isInOrder, isRepeated := s.moveCursor(request), s.renditions == 1 && s.first <= request.Start && request.Start < s.end
 	slack, isSeek := s.inferSlack(request, isInOrder, now)
@@ -125,16 +128,21 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		clear(s.cursors[1:])
 	}
 	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek, IsRepeated: isRepeated}
-	isFillingBuffer := isInOrder && sufficientSlack < slack && slack <= maxPlayerBuffer && s.fillTokens.takeTokens(request.Duration, maxFillBurst, now)
+	isFillingBuffer := isParallel || isInOrder && sufficientSlack < slack && slack <= maxPlayerBuffer
 	isJump := isSeek && !isInOrder
-	if isJump && request.pendingCount >= maxPendingCount || !isFillingBuffer && !s.segmentTokens.takeTokens(request.Duration, maxBurst, now) {
+	isConcurrent := isJump && request.pendingCount >= maxPendingCount
+	switch {
+	case isFillingBuffer && s.fillTokens.takeTokens(request.Duration, maxFillBurst, now):
+	case isConcurrent && !s.concurrentSeekTokens.addDebt(seekInterval, maxConcurrentSeekBurst*seekInterval, now):
+		timing = newExcessTiming(now)
+	case !s.segmentTokens.takeTokens(request.Duration, maxBurst, now):
 		timing = newExcessTiming(now)
 		if !isInOrder {
 			s.segmentTokens.refilledAt = now.Add(maxBurst/maxSpeed + excessPenalty)
 		}
-	} else if isJump {
+	case isJump:
 		timing.IsSeek = !s.origin.IsZero() && !isRetry
-		timing.IsFrequentSeek = !s.seekWindowTokens.addDebt(seekWindowInterval, maxSeekWindowBurst*seekWindowInterval, now)
+		timing.IsFrequentSeek = isConcurrent || !s.seekWindowTokens.addDebt(seekInterval, maxSeekWindowBurst*seekInterval, now)
 	}
 	s.isScrubbing = s.isScrubbing && request.Rendition != 0
 	timing.IsFirst, timing.IsScrubbing = !s.startedAt.IsZero(), s.isScrubbing

@@ -46,18 +46,22 @@ func TestExcessReadsAreNoForegroundWork(t *testing.T) {
 }
 
 func TestSeekBesideManyLoadingRequestsIsExcess(t *testing.T) {
-	server, startedAt := &Server{streams: deadline.NewTable()}, time.Now()
-	seek := func(index int) deadline.Timing {
-		return server.streams.Advance(0, deadline.Request{Start: time.Duration(index) * time.Hour, Duration: 4 * time.Second}, startedAt.Add(time.Duration(index)*time.Minute))
+	server, startedAt, seekCount := &Server{streams: deadline.NewTable()}, time.Now(), 0
+	seek := func() deadline.Timing { // It never ends.
+		seekCount++
+		request := deadline.Request{Start: time.Duration(seekCount) * time.Hour, Duration: 4 * time.Second}
+		return server.streams.Advance(0, request, startedAt)
 	}
-	for index := range 6 {
-		require.False(t, seek(index).IsExcess)
+	for !seek().IsExcess {
 	}
-	stream := &streamRequest{server: server, request: httptest.NewRequest(http.MethodGet, "/", nil), arrivedAt: startedAt.Add(6 * time.Minute)}
+	require.Equal(t, 37, seekCount)
+	stream := &streamRequest{server: server, request: httptest.NewRequest(http.MethodGet, "/", nil), arrivedAt: startedAt}
 	stream.resource = hls.Resource{Kind: hls.KindSegment, Duration: 4 * time.Second}
 	require.NoError(t, stream.beginLoad())
 	require.True(t, stream.timing.IsExcess)
 	stream.endLoad()
-	server.streams.EndRequest(0)
-	require.False(t, seek(7).IsExcess)
+	for range seekCount - 5 {
+		server.streams.EndRequest(0)
+	}
+	require.False(t, seek().IsExcess)
 }
