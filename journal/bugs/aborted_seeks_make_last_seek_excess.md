@@ -10,4 +10,4 @@
 
 **Test.** The script, in which the seek takes 0.95 s again, `TestScrubbingBehindAProxyIsNoExcess` and `TestParallelRequestsFillALongBuffer`.
 
-**Cost.** Each shared URL gets those 30 seeks too. With 20 of them, 1 of 90 other starts was refused instead of none.
+**Cost.** Each shared URL gets those 30 seeks too. With 8 of them, no other start is refused. With 20, their bursts fill the disks for 40 s, and 16 of 90 were refused instead of none.

@@ -19,7 +19,7 @@
 | Refused of 90 starts, one run each | 8 URLs | 20 URLs |
 | --- | --- | --- |
 | Before | 40 | Not run |
-| With all rules | 0 | 1 |
+| With all rules | 0 | 16, in the first 10 s, while the disks still read the streams' bursts |
 
 **What failed.** Rules on the rate alone. The clients wait for their responses, so on saturated disks 20 streams stay under 2 requests a second and never count as excess. 45 of the first 46 starts were refused.
 Charging a seek more tokens was not tried, because one viewer who scrubs at 2 seeks a second must stay urgent.
