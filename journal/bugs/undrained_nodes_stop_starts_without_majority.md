@@ -18,4 +18,6 @@
 
 **Test.** `TestProofNeedsAQuorumThatRemembersTheTimeSinceTheRead` and `TestWriterWithAnOldRegistryOmitsNoDrainedNode` each fail without their half. The script passes.
 
-**Cost.** If shard 0 is down for over 20 s while over 27 drained nodes of a range are stopped, writes in the other shards wait for it. A gateway of v0.8.0 that writes during the upgrade has no such bound.
+**Cost.** If shard 0 is down for over 20 s while over 27 drained nodes of a range are stopped, writes in the other shards wait for it.
+
+**A gap in the first fix,** which a tester found by reading: a writer of v0.8.0 has no such bound. An undrained node now counts only for reads since the last such process has left the registry. `TestUndrainedNodesCountOnlyForReadsSinceTheUpgrade` failed before.

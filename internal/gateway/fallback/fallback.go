@@ -176,10 +176,14 @@ func (v *videoRead) RecordResult(result kv.ReadResult) {
 
 func (v *videoRead) Read(ctx context.Context) (kv.ReadResult, error) {
 	read, source, err := v.readAnySource(ctx)
-	if err == nil && len(read.Entries[v.pendingIndex]) > 0 {
-		err = errPendingWrite
-	} else if err == nil {
-		err = v.reader.config.Markers.CheckUnchanged(ctx, v.videoID, read.position, v.isAbsent(read))
+	if err == nil {
+		err = v.proveRead(ctx, read)
+	}
+	if cached, isCached := v.reader.lastReads.GetIfPresent(v.formatCacheKey()); err != nil && source == "member" && isCached {
+		// A member may have the cached revision, and yet be older than the renewal.
+		if renewed := cached.getRenewedRead(); renewed.position.CurrentAt.After(read.position.CurrentAt) && v.proveRead(ctx, renewed) == nil {
+			read, source, err = renewed, "cache", nil
+		}
 	}
 	if err != nil {
 		if ctx.Err() == nil {
@@ -190,6 +194,13 @@ func (v *videoRead) Read(ctx context.Context) (kv.ReadResult, error) {
 	v.reader.counts.WithLabelValues(source).Inc()
 	v.storeRead(read) // The last member may fail too.
 	return read.ReadResult, nil
+}
+
+func (v *videoRead) proveRead(ctx context.Context, read positionedRead) error {
+	if len(read.Entries[v.pendingIndex]) > 0 {
+		return errPendingWrite
+	}
+	return v.reader.config.Markers.CheckUnchanged(ctx, v.videoID, read.position, v.isAbsent(read))
 }
 
 // readAnySource prefers a member, which knows of more moves and read replicas, unless it lags behind the cache.

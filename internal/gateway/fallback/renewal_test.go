@@ -2,6 +2,7 @@ package fallback
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -71,6 +72,37 @@ func TestProofCoversOnlyTheOutage(t *testing.T) {
 		placement, age := f.lookUpWithoutMembers(t, "replaced")
 		require.LessOrEqual(t, age, renewalInterval+time.Second)
 		require.Equal(t, successor.Version, placement.Version)
+	})
+}
+
+// restartedNodes are storage nodes that remember only the time since startedAt.
+type restartedNodes struct{ startedAt time.Time }
+
+func (restartedNodes) CanProve() bool { return true }
+
+func (n restartedNodes) CheckUnchanged(_ context.Context, _ string, position kv.Position, _ bool) error {
+	if position.CurrentAt.Before(n.startedAt) {
+		return errors.New("no quorum")
+	}
+	return nil
+}
+
+// The member's answer has the cached revision, but is from before the start of the storage nodes.
+func TestLaggingMemberDoesNotDisplaceARenewedRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRenewals(t, 1)
+		require.NoError(t, catalogtest.Commit(t.Context(), f.writer, catalogtest.NewRecord("film", 1)))
+		f.markers.Reader = f.reader
+		for _, fallback := range []kv.Fallback{f.reader, f.markers} {
+			_, err := f.store.GetVideo(kv.WithFallback(t.Context(), fallback), "film")
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute + time.Second)
+		f.members.ReplicaAge.Store(int64(time.Minute))
+		synctest.Wait()
+		f.reader.config.Markers = restartedNodes{time.Now().Add(-30 * time.Second)}
+		_, err := f.markers.reads[0].Read(t.Context())
+		require.NoError(t, err)
 	})
 }
 

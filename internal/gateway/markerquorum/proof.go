@@ -18,7 +18,9 @@ import (
 const (
 	// proofFormatLevel is that from which every write has a revision and reaches its range.
 	proofFormatLevel = 5
-	proofTimeout     = time.Second
+	// undrainFormatLevel is that from which every writer observes markers.MaxDrainStateAge.
+	undrainFormatLevel = 6
+	proofTimeout       = time.Second
 	// retirementMargin allows for the errors of the cluster's time, and for writers that have not seen a retirement yet.
 	retirementMargin = 10 * time.Second
 )
@@ -44,6 +46,8 @@ type nodeTable struct {
 	lastNodeID  video.NodeID
 	formatLevel uint8
 	retired     cluster.RetiredNodes
+	// upgradedAt is when the last table below undrainFormatLevel was replaced, or zero.
+	upgradedAt time.Time
 }
 
 // SetNodes replaces the registered and the retired nodes.
@@ -55,6 +59,11 @@ func (p *Prover) SetNodes(nodes []cluster.Node, retired cluster.RetiredNodes) {
 		node := &nodes[index]
 		if table.lastNodeID = max(table.lastNodeID, node.ID); node.Role == cluster.RoleStorage && !markers.IsRemoved(node) {
 			table.members, table.byID[node.ID] = append(table.members, node), node
+		}
+	}
+	if previous := p.table.Load(); previous != nil {
+		if table.upgradedAt = previous.upgradedAt; previous.formatLevel < undrainFormatLevel {
+			table.upgradedAt = time.Now()
 		}
 	}
 	p.table.Store(table)
@@ -77,6 +86,7 @@ func (p *Prover) CheckUnchanged(ctx context.Context, videoID string, position kv
 	}
 	table := p.table.Load()
 	count := newProofCount(table, videoID, isAbsent)
+	count.acceptsUndrained = table.formatLevel >= undrainFormatLevel && !position.CurrentAt.Before(table.upgradedAt)
 	if len(count.targets) == 0 {
 		return errors.New("no quorum of a large cluster can rule out a first upload")
 	}
@@ -127,6 +137,8 @@ type proofCount struct {
 	targets     []*cluster.Node
 	rangeIDs    []video.NodeID // empty if only the cluster's quorum suffices
 	memberCount int
+	// acceptsUndrained means that no writer of v0.8.0 has been registered since the read.
+	acceptsUndrained bool
 	// Each new node may have displaced a holder from the range, and each retired one may have been a holder.
 	newNodeCount, retiredCount int
 	clusterCount, rangeCount   int
@@ -149,7 +161,7 @@ func newProofCount(table *nodeTable, videoID string, isAbsent bool) *proofCount 
 
 // addAnswer reports whether a quorum has answered for a read of the given age.
 func (c *proofCount) addAnswer(answer writeAnswer, age time.Duration) bool {
-	mayBeOmitted := answer.write.WasDrained && answer.write.UndrainAge <= age+markers.MaxDrainStateAge
+	mayBeOmitted := answer.write.WasDrained && (!c.acceptsUndrained || answer.write.UndrainAge <= age+markers.MaxDrainStateAge)
 	c.newNodeCount = max(c.newNodeCount, answer.write.NewNodeCount)
 	if c.clusterCount++; slices.Contains(c.rangeIDs, answer.node.ID) && !mayBeOmitted && answer.node.Mode != cluster.ModeDrained {
 		c.rangeCount++

@@ -147,6 +147,25 @@ func TestNoProofBesideANodeOfThePreviousRelease(t *testing.T) {
 	require.ErrorContains(t, prover.CheckUnchanged(t.Context(), "film", kv.Position{CurrentAt: time.Now()}, false), "upgraded")
 }
 
+// A writer of v0.8.0 omits a drained node whatever the age of its registry.
+func TestUndrainedNodesCountOnlyForReadsSinceTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := createNodes(80)
+		prover := newProver(nodes, func(video.NodeID) *control.LastWrite {
+			return &control.LastWrite{CompleteAge: time.Hour, WasDrained: true, UndrainAge: time.Hour}
+		}, nil)
+		prover.SetNodes(append(nodes, cluster.Node{Role: cluster.RoleGateway, FormatLevel: 5}), nil)
+		earlier := kv.Position{CurrentAt: time.Now()}
+		require.ErrorContains(t, prover.CheckUnchanged(t.Context(), "film", earlier, false), "no quorum")
+		for range 2 {
+			time.Sleep(time.Second)
+			prover.SetNodes(nodes, nil)
+			require.ErrorContains(t, prover.CheckUnchanged(t.Context(), "film", earlier, false), "no quorum")
+			require.NoError(t, prover.CheckUnchanged(t.Context(), "film", kv.Position{CurrentAt: time.Now()}, false))
+		}
+	})
+}
+
 // Nodes 1 to retiredCount run beside the prover, which also reaches every node without the marker. The other side has retired and replaced them.
 func TestOverwriteDoesNotEscapeAQuorumOfRetiredNodes(t *testing.T) {
 	for name, example := range map[string]struct {

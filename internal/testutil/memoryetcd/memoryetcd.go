@@ -46,6 +46,8 @@ type Store struct {
 	LosesNextResponse atomic.Pointer[func(context.Context) bool]
 	// BeforeCall runs at the start of each call, and may block it.
 	BeforeCall atomic.Pointer[func(shardIndex int)]
+	// ReplicaAge is the time.Duration that a stale read reports.
+	ReplicaAge atomic.Int64
 
 	t      testing.TB
 	mutex  sync.Mutex // guards shards, and makes each transaction atomic
@@ -166,7 +168,7 @@ func (s *Store) serveRange(ctx context.Context, connection *grpc.ClientConn, req
 func (s *Store) serveCall(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, _ grpc.UnaryInvoker, options ...grpc.CallOption) (err error) {
 	for _, option := range options {
 		if header, isStaleRead := option.(grpc.HeaderCallOption); isStaleRead {
-			*header.HeaderAddr = kv.ReplicaState{}.FormatHeader()
+			*header.HeaderAddr = kv.ReplicaState{Age: time.Duration(s.ReplicaAge.Load())}.FormatHeader()
 		}
 	}
 	var response proto.Message
