@@ -196,11 +196,13 @@ func (d *device) measure(now time.Duration, interval smoother) {
 	}
 	d.fitted = d.estimator.Fit(d.channels)
 	d.rateLimit.measureOperationRate(now)
+	d.rateLimit.measureByteRate(d.fitted, now)
+	d.rateLimit.refuteVote(now)
 	if d.isRateLimited = d.rateLimit.isLimited(d.fitted, now); d.isRateLimited {
-		if d.concurrency != nil {
+		if d.concurrency != nil && d.rateLimit.isConfirmed() {
 			d.channels = 1 // Further operations would wait for tokens, where no deadline applies.
 		}
-		d.fitted = d.rateLimit.sustained.ScaleTimes(float64(d.channels))
+		d.fitted = d.rateLimit.getLimitedModel().ScaleTimes(float64(d.channels))
 	}
 	if d.fitted.Positioning.IsMeasured() {
 		d.positioning = convertToDuration(d.fitted.Positioning.Mean())

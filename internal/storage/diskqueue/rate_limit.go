@@ -14,10 +14,14 @@ const (
 	// The next restedReadCount reads after idle time vote for a limit if they are minBurstSpeedup times faster.
 	restedReadCount, minBurstSpeedup = 3, 3
 	// A vote for a limit adds 1 to the score, and one against it subtracts limitedScore. The end of a
-	// passing slowdown causes one vote for it, so it takes two.
+	// passing slowdown causes one vote for it, so a lasting limit takes two.
 	limitedScore, maxScore = 2, 4
 	// limitLifetime is the time after the last backlog for which a limit is assumed.
 	limitLifetime = 10 * time.Minute
+	// unconfirmedLifetime is the same after one vote. Until the next, admission would otherwise count on the burst.
+	unconfirmedLifetime = 2 * time.Minute
+	// A backlog empties a token bucket, so later work of over maxWorkRatio times its throughput refutes one vote.
+	maxWorkRatio = 1.5
 )
 
 // rateLimitDetector recognizes a disk with a token bucket, such as a cloud volume. Such a disk is fast until
@@ -29,6 +33,8 @@ type rateLimitDetector struct {
 	// sustained is the model of one channel with the throughput of the last backlog, which ended at sustainedAt.
 	sustained   model.Disk
 	sustainedAt time.Duration
+	// workSeconds sums the time by sustained of all accesses since then.
+	workSeconds float64
 	// These sum the reads since then that followed idle time: their number, their time, and that by sustained.
 	restedCount                     int
 	restedSeconds, sustainedSeconds float64
@@ -36,6 +42,9 @@ type rateLimitDetector struct {
 	// operationRate is the highest throughput of the backlogs up to operationRateAt. No limit is lower.
 	operationRate   float64
 	operationRateAt time.Duration
+	// byteRate is the highest throughput of the backlogs up to byteRateAt whose time was mostly transfer, or 0.
+	byteRate   float64
+	byteRateAt time.Duration
 }
 
 type backlogPeriod struct {
@@ -66,7 +75,7 @@ func (r *rateLimitDetector) endBacklog(fitted model.Disk, now time.Duration) {
 	operationCount, byteCount := float64(period.operationCount), float64(period.byteCount)
 	sustained := fitted.ScaleTimes((now - period.startedAt).Seconds() / fitted.ComputeTime(operationCount, byteCount))
 	sustained.MeanBytes = byteCount / operationCount
-	*r = rateLimitDetector{sustained: sustained, sustainedAt: now, score: r.score}
+	*r = rateLimitDetector{sustained: sustained, sustainedAt: now, score: r.score, byteRate: r.byteRate, byteRateAt: r.byteRateAt}
 }
 
 // addSample records an access that began after the disk had been idle for idleTime.
@@ -80,8 +89,9 @@ func (r *rateLimitDetector) addSample(added sample, class Class, idleTime time.D
 			period.slowCount++
 		}
 	}
-	// In this idle time, a token bucket has gained what the access needs. A much smaller access is faster on any disk.
 	sustainedSeconds := r.sustained.ComputeTime(1, float64(added.bytes))
+	r.workSeconds += sustainedSeconds
+	// In this idle time, a token bucket has gained what the access needs. A much smaller access is faster on any disk.
 	if r.restedCount == restedReadCount || idleTime.Seconds() < sustainedSeconds || float64(added.bytes) < r.sustained.MeanBytes/2 {
 		return
 	}
@@ -95,11 +105,24 @@ func (r *rateLimitDetector) addSample(added sample, class Class, idleTime time.D
 	}
 }
 
+func (r *rateLimitDetector) isConfirmed() bool { return r.score >= limitedScore }
+
+// getLimitedModel returns sustained with the limit on bytes, which a backlog under a limit on operations does not show.
+func (r *rateLimitDetector) getLimitedModel() model.Disk {
+	limited := r.sustained
+	if r.byteRate > 0 {
+		limited.SecondsPerByte = max(limited.SecondsPerByte, 1/r.byteRate)
+	}
+	return limited
+}
+
 // isLimited reports whether fitted overstates the throughput of a disk with a limit. Under a backlog it does not.
 func (r *rateLimitDetector) isLimited(fitted model.Disk, now time.Duration) bool {
 	const minExcess = 1.2
 	meanBytes := r.sustained.MeanBytes
-	return r.score >= limitedScore && now-r.sustainedAt < limitLifetime && !r.backlog.showsThroughput(now) &&
+	age := now - r.sustainedAt
+	isSuspected := r.score > 0 && age < unconfirmedLifetime
+	return (isSuspected || r.isConfirmed() && age < limitLifetime) && !r.backlog.showsThroughput(now) &&
 		r.sustained.ComputeTime(1, meanBytes) > minExcess*fitted.ComputeTime(1, meanBytes)
 }
 
@@ -111,6 +134,24 @@ func (r *rateLimitDetector) measureOperationRate(now time.Duration) {
 	if r.backlog.showsThroughput(now) {
 		r.operationRate = max(r.operationRate, float64(r.backlog.operationCount)/(now-r.backlog.startedAt).Seconds())
 		r.operationRateAt = now
+	}
+}
+
+// refuteVote must be called about once a second.
+func (r *rateLimitDetector) refuteVote(now time.Duration) {
+	if !r.isConfirmed() && r.workSeconds > maxWorkRatio*(now-r.sustainedAt+minBacklogTime).Seconds() {
+		r.score = 0
+	}
+}
+
+// measureByteRate must be called about once a second.
+func (r *rateLimitDetector) measureByteRate(fitted model.Disk, now time.Duration) {
+	if now-r.byteRateAt > limitLifetime {
+		r.byteRate = 0
+	}
+	operationCount, byteCount := float64(r.backlog.operationCount), float64(r.backlog.byteCount)
+	if r.backlog.showsThroughput(now) && fitted.ComputeTime(0, byteCount) > fitted.ComputeTime(operationCount, 0) {
+		r.byteRate, r.byteRateAt = max(r.byteRate, byteCount/(now-r.backlog.startedAt).Seconds()), now
 	}
 }
 

@@ -72,3 +72,20 @@ func TestSeekOrderContinuesWhenDeadlinesAreMissed(t *testing.T) {
 	}
 	require.Greater(t, countOperations(500), 1.4*countOperations(20))
 }
+
+func TestFirstBacklogCountsAsALimitForTwoMinutes(t *testing.T) {
+	s := newSimulation(cloudVolume)
+	s.runPoissonReads(80, 500_000, 3)
+	s.runPoissonReads(10, 500_000, 10)
+	require.InDelta(t, 40, s.runPoissonReads(20, 500_000, 60).Model.ComputeService().Rate(), 4)
+	require.Less(t, s.runPoissonReads(20, 500_000, 70).Utilization, 0.1)
+}
+
+func TestLimitOnOperationsDoesNotMakeBytesFree(t *testing.T) {
+	s := newSimulation(cloudVolume)
+	s.runPoissonReads(25, 5_000_000, 20)
+	s.runPoissonReads(5, 5_000_000, 20)
+	s.runPoissonReads(50, 100_000, 20)
+	s.runPoissonReads(5, 500_000, 20)
+	require.Greater(t, s.runPoissonReads(18, 5_000_000, 5).Utilization, 0.75, "the reads take 90% of the limit on bytes")
+}
