@@ -81,7 +81,7 @@ type Optimizer struct {
 	// loadCount counts the calls of LoadViewCounts, of which savedLoadCount are saved.
 	loadCount, savedLoadCount atomic.Int64
 	saveFailureCount          atomic.Int64
-	// lackingBytes is what must still be removed so that the additions of the last pass fit.
+	// lackingBytes is what must still be removed so that the next additions of the last pass fit.
 	lackingBytes atomic.Int64
 	// grantedLoadCount is the loadCount for which the allowance has been granted. Only runPass uses it.
 	grantedLoadCount int64

@@ -69,17 +69,26 @@ type taskFinder struct {
 	// savingCount of those only free bytes, which the others may need: they add up to addedBytes.
 	savingCount int
 	addedBytes  int64
+	// roomBytes of the budget were free at the start. maxBlockedBytes are the most that a version adds which exceeds them, or fits on no node.
+	roomBytes, maxBlockedBytes int64
+	// copiedBytes is addedBytes before the removals are subtracted.
+	copiedBytes int64
 }
 
 func (f *taskFinder) considerVersion(version assessedVersion) {
 	planned := f.ranking.planChanges(version.Placement, version.ranges, version.views)
-	isNeeded := len(planned.removals) > 0 || f.canCreate && (f.canPlaceAddition(version.Placement, planned.additions) || needsRuns(version.Placement))
+	canPlace := f.canCreate && f.canPlaceAddition(version.Placement, planned.additions)
+	isNeeded := len(planned.removals) > 0 || canPlace || f.canCreate && needsRuns(version.Placement)
 	// An addition that fits on no node needs the bytes of worse replicas.
 	isLacking := (f.canCreate || f.lacksRoom) && len(planned.additions) > 0
 	if !isNeeded && !isLacking || !isReadable(version.Placement, f.view) {
 		return
 	}
-	addedBytes := planned.countAddedBytes(version.Placement)
+	addedBytes, copiedBytes := planned.countAddedBytes(version.Placement), changes{additions: planned.additions}.countAddedBytes(version.Placement)
+	f.copiedBytes += max(0, copiedBytes)
+	if isLacking && (!canPlace || addedBytes > f.roomBytes) {
+		f.maxBlockedBytes = max(f.maxBlockedBytes, copiedBytes)
+	}
 	if f.addedBytes += max(0, addedBytes); !isNeeded {
 		return
 	}
@@ -97,6 +106,18 @@ func (f *taskFinder) considerVersion(version assessedVersion) {
 		f.tasks = keepBestTasks(f.tasks)
 	}
 }
+
+// limitRemovals returns the part of lackingBytes to remove before the next pass. A removal takes no time, and the
+// addition that it makes room for waits for idle disks. Removing more than blocked additions need only lowers the capacity.
+func (f *taskFinder) limitRemovals(lackingBytes int64) int64 {
+	if f.maxBlockedBytes == 0 {
+		return min(lackingBytes, 0)
+	}
+	return min(lackingBytes, max(f.maxBlockedBytes, int64((rankedFraction-filledFraction)*float64(f.ranking.budgetBytes))))
+}
+
+// areMostAdditionsReplacements reports whether over half of the bytes to copy need the room of existing replicas.
+func (f *taskFinder) areMostAdditionsReplacements() bool { return f.copiedBytes > 2*f.roomBytes }
 
 // dropSavings forgets the tasks that only free bytes.
 func (f *taskFinder) dropSavings() {

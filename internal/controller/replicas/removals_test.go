@@ -2,9 +2,11 @@ package replicas
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -75,4 +77,34 @@ func TestOnlyRedundantReplicasAreRemovedWhileSpaceIsLeft(t *testing.T) {
 	planned := l.planChanges(version.Placement, version.ranges, version.views)
 	require.NotEmpty(t, planned.removals)
 	require.Equal(t, changes{}, planned.omitSavings(version))
+}
+
+// newMisrankedCatalog has replicas for half of the stored bytes, and a budget of budgetFraction. Its popularity has been reversed since.
+func newMisrankedCatalog(t *testing.T, budgetFraction float64) *syntheticCatalog {
+	c := newFilledCatalog(t)
+	c.countPassTasks(t)
+	counts := api.ViewCounts{PeriodSeconds: viewLifetime.Seconds()}
+	for index := range c.videoCount {
+		counts.Views = append(counts.Views, api.VideoViews{ID: formatVideoID(index), Views: c.getViews(c.videoCount - 1 - index)})
+	}
+	c.popularity.loadViewCounts(time.Now(), &counts)
+	c.config.BudgetFraction = &budgetFraction
+	c.countPassTasks(t)
+	return c
+}
+
+func TestReplicasAreRemovedOnlyOnceAdditionsNeedTheirRoom(t *testing.T) {
+	c := newMisrankedCatalog(t, 0.55)
+	require.NotEmpty(t, c.queue.freeing, "they run once the additions have spent the budget")
+	require.LessOrEqual(t, c.lackingBytes.Load(), int64(0))
+	c = newMisrankedCatalog(t, 0.5)
+	require.Positive(t, c.lackingBytes.Load())
+	require.Less(t, c.lackingBytes.Load(), c.lastPass.Load().ranking.budgetBytes/20)
+}
+
+func TestAdmissionLendsNothingToReplacements(t *testing.T) {
+	c := newMisrankedCatalog(t, 0.53)
+	require.True(t, c.isFilling())
+	require.False(t, c.areReplicasMissing())
+	require.True(t, newMisrankedCatalog(t, 0.9).areReplicasMissing())
 }

@@ -42,6 +42,8 @@ type passResult struct {
 	finishedAt           time.Time
 	// isPartial means that the pass has ranked a sample, and is still scanning the catalog.
 	isPartial bool
+	// areMostAdditionsReplacements means that their priorities overstate their gains, which are net of the removed replicas.
+	areMostAdditionsReplacements bool
 }
 
 func (r *passResult) isTruncated() bool { return r.taskCount > maxPassTasks }
@@ -72,7 +74,10 @@ func (o *Optimizer) startMovePlanner() *movePlanner {
 }
 
 func (o *Optimizer) newTaskFinder(ranked *ranking, conditions passConditions) taskFinder {
-	return taskFinder{ranking: ranked, view: o.getView(), canCreate: conditions.obstacle == "", lacksRoom: conditions.obstacle == noRoomObstacle}
+	return taskFinder{
+		ranking: ranked, view: o.getView(), canCreate: conditions.obstacle == "", lacksRoom: conditions.obstacle == noRoomObstacle,
+		roomBytes: ranked.getRankedBytes() - o.accounts.getCommitted().bytes,
+	}
 }
 
 func (o *Optimizer) runPasses(ctx context.Context) {
@@ -122,8 +127,8 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 		return err
 	}
 	ranked.budgetBytes = o.getBudgetBytes(float64(compared.storedBytes)) // The limit is exact, unlike the sample.
-	o.lackingBytes.Store(compared.used.total.bytes + compared.addedBytes - ranked.getRankedBytes())
-	if o.lackingBytes.Load() <= 0 {
+	lackingBytes := compared.used.total.bytes + compared.addedBytes - ranked.getRankedBytes()
+	if o.lackingBytes.Store(compared.limitRemovals(lackingBytes)); lackingBytes <= 0 {
 		compared.dropSavings()
 	}
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
@@ -146,6 +151,7 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 	o.lastPass.Store(&passResult{
 		ranking: ranked, conditions: conditions, unbalancedNodeCount: planner.countUnbalancedNodes(),
 		taskCount: compared.foundCount, moveCount: len(moves), isFilling: planner.findFillingNodes(), finishedAt: time.Now(),
+		areMostAdditionsReplacements: compared.areMostAdditionsReplacements(),
 	})
 	if compared.hasQueuedTasks {
 		compared.tasks = append(compared.tasks, o.queue.takePassTasks()...)

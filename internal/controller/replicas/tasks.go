@@ -83,11 +83,16 @@ func (o *Optimizer) getTaskLimits(ranked *ranking) (limits taskLimits, meanLimit
 // their own disk time within paybackSeconds of saturated disks.
 func (o *Optimizer) MeasureUsefulFraction(paybackSeconds float64) float64 {
 	fleet, ranked := o.fleet.Load(), o.lastPass.Load().ranking
-	if paybackSeconds == 0 || ranked.diskLoad == 0 || fleet.obstacle != "" || fleet.isRepairing || fleet.isRestoring() || !o.isFilling() || o.config.Mover.IsExpanding() {
+	if paybackSeconds == 0 || ranked.diskLoad == 0 || fleet.obstacle != "" || fleet.isRepairing || fleet.isRestoring() || !o.areReplicasMissing() || o.config.Mover.IsExpanding() {
 		return 0
 	}
 	// The counted views amount to diskLoad seconds of saturated disks.
 	return o.queue.measureUsefulFraction(ranked.diskLoad/paybackSeconds, int(fleet.getFillingTaskLimit()))
+}
+
+// areReplicasMissing is false where the budget is spent, or most copies would only replace other replicas.
+func (o *Optimizer) areReplicasMissing() bool {
+	return o.isFilling() && !o.lastPass.Load().areMostAdditionsReplacements
 }
 
 // runTasks starts queued tasks until ctx ends, and waits for them.
@@ -152,7 +157,7 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 	if o.lackingBytes.Load() <= 0 && o.accounts.getCommitted().bytes+max(0, planned.countAddedBytes(placement)) <= ranked.getRankedBytes() {
 		planned = planned.omitSavings(version)
 	}
-	o.lackingBytes.Add(min(0, planned.countAddedBytes(placement)))
+	o.lackingBytes.Add(min(planned.countAddedBytes(placement), changes{removals: planned.removals}.countAddedBytes(placement)))
 	for _, removed := range planned.removals {
 		if err := o.removeReplica(ctx, &version, removed, version.estimateUsage(ranked, removed)); err != nil {
 			return err
