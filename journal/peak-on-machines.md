@@ -203,8 +203,8 @@ The disks were 79% busy with playback, admission at most 86% used, and the repli
 | Refusals | Cause | State |
 | --- | --- | --- |
 | 21, in the premiere's first second | [The plan had no budget for the premiere.](bugs/premiere_lacks_budget_in_large_cluster.md) That probably explains 12 of the earlier 13 too. | Fixed in `36be4936`, which has not run on many machines |
-| 12, all on one gateway | [Its segments were late, and it refused starts that others could have taken.](bugs/peak_refuses_a_few_starts.md) | Open |
-| 2, in the warm-up | [A gateway's share of a cold video is under two starts.](bugs/peak_refuses_a_few_starts.md) | Open |
+| 12, all on one gateway | [Its segments were late, and it refused starts that others could have taken.](bugs/peak_refuses_a_few_starts.md) | Fixed later |
+| 2, in the warm-up | [A gateway's share of a cold video is under two starts.](bugs/peak_refuses_a_few_starts.md) | Fixed later |
 
 No start was refused after the controller's kill, where the earlier run had one.
 

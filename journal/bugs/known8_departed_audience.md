@@ -28,3 +28,23 @@ Serving newcomers last was not built, because P4 covers them too.
 | 20 s | 0, 0, 0 | 0.81, 0.51, 0.06% |
 
 The last row stays under P4's 1% only narrowly, without a paused server and with a next audience that has had 80 s to arrive. A [slower pause](../gradual-pauses.md) of 150 s without any reserve stalled for 6 to 10%.
+
+## Players with several connections
+
+**Found by** reading. A log of ffmpeg's requests confirmed that it alternates between two connections, and players fetch audio on a second one.
+
+**Cause.** A stream had one watched connection, and each change restarted its 8 s. The exits of such players always counted as pauses, even without a proxy.
+
+**Fix.** Each of up to six connections has its own age. A viewer has left if all have closed, and one of its own before its next request was due.
+
+**Test.** `TestExitOfAPlayerWithTwoConnections`. `outage-audience-leaves.yaml` passed beside the previous build. An earlier run on saturated cores had 3 refusals and starts of 4.6 s.
+
+## Evidence behind a proxy
+
+None of these was built.
+
+| Evidence | Obstacle |
+| --- | --- |
+| nginx reports the close of an idle connection | Its HTTP module has no hook for that. A `stream` server before it would, but browsers keep their connections anyway. |
+| The same client connection starts another video | The start is hashed to another gateway. It says nothing about viewers who leave for good. |
+| CMCD | Its keys accompany requests, and a player that exits or pauses sends none. The event reports of version 2 need a new endpoint, and players that are configured for it. |

@@ -1,6 +1,6 @@
 # Starts are refused although the cluster could serve them
 
-Open for a burst after a shortage of CPU time, and for a crowd whose video exceeds the caches. The [outage scenarios](../outage-admission.md#results) measure a rolling restart and a crowd's beginning.
+Open for a crowd whose video exceeds the caches, and for fast restarts of storage nodes. The [outage scenarios](../outage-admission.md#results) measure a rolling restart and a crowd's beginning.
 
 **Found by** benchmark trials whose processors other jobs took.
 
@@ -13,10 +13,45 @@ during their silence, and credited at the normal one when they returned, so the 
 
 A second cause showed in a log of the planner: while a gateway is slow, its streams count on other gateways too, and their return looked like a burst of pauses. That kept up to 0.19 of the capacity. Such duplicates are now counted.
 
-**Test.** `TestStreamsThatReturnToOneGatewayHaveNotPaused` and `TestReserveIsIndependentOfTheLoadMeasuredDuringSilence`. `TestRefusalsEndWithAShortageOfCPUTime` is expected to fail.
+**Test.** `TestStreamsThatReturnToOneGatewayHaveNotPaused` and `TestReserveIsIndependentOfTheLoadMeasuredDuringSilence`. `TestRefusalsEndWithAShortageOfCPUTime` covers a slowdown by more than half.
 
 **Cost.** None.
 
 **What failed.** Wrong guess: that the gateway's own limit recovers too slowly. Each start fills a buffer, which proves more throughput, so 10 starts a second all succeed from 5 s after the shortage
-(`TestStartsThatFillBuffersRaiseTheLimitAfterAShortageOfCPUTime`). The expected failure offers 100 starts in one instant beside 80 viewers. A gateway that has regained only a little CPU time has
-no backlog either, and admitting them there would stall its viewers.
+(`TestStartsThatFillBuffersRaiseTheLimitAfterAShortageOfCPUTime`). That holds only once a first start is admitted.
+
+## A gateway that was slowed by less than half
+
+**Cause.** Its limit is 92% of what it delivered while saturated. Its own viewers exceed that, so it refused every start, and only starts prove more throughput. Unless viewers left, that lasted for up to 42 s, by calculation.
+
+**Fix.** If fewer than a tenth of the last 3 s of samples had 4 waiting tasks or a wake-up delay of 5 ms, the gateway counts as at most 85% utilized. That admits 8% more viewers from about 7 s after the shortage, and their buffers prove the rest.
+A gateway at its true limit that is mistaken for idle reaches 99.6% of its capacity.
+
+**Test.** `TestLimitEndsOnceNoWorkWaits`: 100 of 100 starts were refused before, and none now. With a lasting delay of 20 ms, all are still refused. The rule has not run on processes, because the host had no idle cores.
+
+**Rejected.** The share of CPU time that the process gets, from `schedstat`: below a quota, a process never waits, so a lasting quota would seem to have ended.
+
+## A crowd whose video exceeds the caches
+
+Seeks now [yield to playing viewers](viewers_change_behavior.md#seeks-yield-to-playing-viewers), so the forecast might have been able to trust a crowd's present hit ratio. It cannot. Simulated, for videos with over 50 viewers:
+
+| Share of the dispersal's cost that is reserved | The crowd stays together: refusals of 2,190 | It begins to seek every minute: stall ratio |
+| --- | --- | --- |
+| **All** | 2,155 | Under 1% |
+| Half | 2,109 | 0.009% |
+| A fifth | 1,928 | 6.2% |
+| None | 0 | 20% |
+
+The two crowds send the same requests until the first seek. Half gains almost no starts, and was not kept.
+
+**Test.** `TestCrowdWithSmallCachesIsAdmittedThroughGatewayRestart` is expected to fail.
+
+## Restarts of storage nodes
+
+```sh
+vodstore bench scenarios/outage-rolling-restart.yaml --seed 2 --set '{duration: 140s, faults: [{at: 5s, duration: 120s, action: restart, target: all}]}'
+```
+
+With one restart every 5 s, that refused 61 of 233 starts, and nobody stalled. The disks were not idle: they were 0.89 to 0.97 busy, and segments took up to 21 s. Half as many bytes as were played were read and never delivered.
+
+No change was built. Shorter windows lose less, but by calculation 8 blocks cost 174 ms for each segment at that pace, where 16 cost 159. Only [windows that survive a restart](../slow-recovery.md#a-rolling-restart) would remove the reads.
