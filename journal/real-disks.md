@@ -91,7 +91,7 @@ The nodes' memory grows with the offered load, so only trials of one load compar
 Seed 9611 shared its cores with another scenario, at a scheduling lag of 12 to 15 ms. That may explain v0.7.0's idle disks, so its ratio of 2.2 does not count. One more trial of the new build, on saturated cores
 with a lag of 92 ms, played 29.2 without a stall, and is void.
 
-**The new cluster is a miss.** It had no earlier trial, and so no measured shares of the renditions. It reached 45 viewers a disk in the warm-up, and then fell to 27, while the background operations rose from
+**The new cluster is a miss,** which was [traced later](bugs/new_cluster_loses_capacity.md). It had no earlier trial, and so no measured shares of the renditions. It reached 45 viewers a disk in the warm-up, and then fell to 27, while the background operations rose from
 about 7 to up to 140 a second and replicas served 74% of the objects. Probably admission [lent disk time](replica-build-rate.md) to replace replicas that the prior had ranked wrongly. That was not traced, the trial ended
 before any gain could show, and v0.7.0 did not run on that data. An earlier build without lending played 39.4 on replicas that the prior had ranked.
 
