@@ -39,6 +39,19 @@ The last row stays under P4's 1% only narrowly, without a paused server and with
 
 **Test.** `TestExitOfAPlayerWithTwoConnections`. `outage-audience-leaves.yaml` passed beside the previous build. An earlier run on saturated cores had 3 refusals and starts of 4.6 s.
 
+## A gradual rise of the exits
+
+With closed connections, those exits already reserve nothing. Without them, a weaker [detection of gradual pauses](../gradual-pauses.md) was tried. Simulated, on one seed:
+
+| Detection | 80% leave within 2 minutes, and are replaced: refusals | 60% pause within 2 minutes, for 150 s: stall ratio |
+| --- | --- | --- |
+| **From 1.25 times the usual rate** | 143 | 0.001% |
+| From 2.5 times | 0 | 4.0% |
+| Half of the detected viewers keep their capacity | Not run | 4.3% |
+| None | 0 | 2.1% |
+
+Each variant breaks P4. `TestGradualExitsLeaveTheirCapacityToTheNextViewers` is expected to fail.
+
 ## Evidence behind a proxy
 
 None of these was built.
