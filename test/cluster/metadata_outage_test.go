@@ -43,6 +43,8 @@ func TestStartsContinueWithoutAMetadataMajority(t *testing.T) {
 	replaced, unread := h.upload(t, "replaced", generateContent(2, 100)), h.upload(t, "unread", content)
 	h.upload(t, "replaced", content)
 	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+	linked := h.upload(t, "linked", content)
+	h.get(t, "/v1/videos/linked/link").requireStatus(t, http.StatusOK)
 	runningPaths := restarted.startStream(t, warm)
 	h.requirePlayback(t, warm, content)
 	h.waitUntilMembersHaveApplied()
@@ -69,6 +71,7 @@ func TestStartsContinueWithoutAMetadataMajority(t *testing.T) {
 
 	h.Kill(members[0])
 	h.requirePlayback(t, warm, content)
+	h.requirePlayback(t, linked, content)
 	restarted.requirePlayback(t, cold, content)
 	h.get(t, unread.PlaybackPath).requireProblem(t, http.StatusServiceUnavailable, "no member answers")
 	for _, name := range []string{"storage-2", "storage-3", "storage-4"} {

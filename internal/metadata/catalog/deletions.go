@@ -38,7 +38,7 @@ func putRemoval(reference video.Reference, removal videostate.Removal) clientv3.
 // GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
 // createdAt. It follows overwrites, but returns ErrNotFound if that video is deleted.
 func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.Time) (*video.Placement, error) {
-	placement, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(schema.DeletionPrefix+id))
+	placement, results, err := c.readVersionAndDeletions(ctx, id)
 	if err != nil || createdAt.Equal(placement.CreatedAt) {
 		return placement, err
 	}

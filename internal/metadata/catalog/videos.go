@@ -14,8 +14,13 @@ import (
 
 // GetVideo returns the current version, or ErrNotFound.
 func (c *Catalog) GetVideo(ctx context.Context, id string) (*video.Placement, error) {
-	placement, _, err := c.readCurrentVersion(ctx, id)
+	placement, _, err := c.readVersionAndDeletions(ctx, id)
 	return placement, err
+}
+
+// readVersionAndDeletions is the read of lookups, links and starts. A kv.Fallback caches by the keys, so it can answer each after any other.
+func (c *Catalog) readVersionAndDeletions(ctx context.Context, id string) (*video.Placement, [][]*mvccpb.KeyValue, error) {
+	return c.readCurrentVersion(ctx, id, clientv3.OpGet(schema.DeletionPrefix+id))
 }
 
 // readCurrentVersion also returns the results of otherReads, from the same revision.
