@@ -11,7 +11,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
@@ -154,27 +153,10 @@ func (s *Server) openForwarded(ctx context.Context, reference video.Reference, n
 	if err != nil {
 		return nil, err
 	}
-	if s.isCutOffFromHomes(version) {
+	if s.isCutOffFromHomes(version.GetPlacement()) {
 		return nil, forwarding.ErrDeclined
 	}
 	return version, nil
-}
-
-// isCutOffFromHomes reports whether the owner may be cut off from storage nodes that the sender reaches.
-func (s *Server) isCutOffFromHomes(version *versions.Version) bool {
-	placement := version.GetPlacement()
-	var reachable selection.FragmentSet
-	for _, copies := range [...][]video.Copy{placement.Homes[:], placement.Extras} { // Without metadata, a home that has moved is among Extras.
-		for _, stored := range copies {
-			if !stored.IsReplica() && stored.Range.IsWhole() && !s.Reader.GetServerState(stored.Node).Suspected {
-				reachable.Add(stored.Fragment)
-			}
-			if reachable.Count() >= video.DataFragments {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // cancelWhenCutOff declines a forwarded request whose own reads are the first to find the homes unreachable.
@@ -182,7 +164,7 @@ func (s *streamRequest) cancelWhenCutOff() (stop func()) {
 	ctx, cancel := context.WithCancel(s.request.Context())
 	s.request = s.request.WithContext(ctx)
 	timer := time.AfterFunc(homesCheckInterval, func() {
-		for !s.server.isCutOffFromHomes(s.version) && wait.Sleep(ctx, homesCheckInterval) {
+		for !s.server.isCutOffFromHomes(s.version.GetPlacement()) && wait.Sleep(ctx, homesCheckInterval) {
 		}
 		cancel()
 	})

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -41,7 +39,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 		return nil
 	}
 	s.metrics.lookupSeconds.Observe(time.Since(now).Seconds())
-	if err := s.checkHomesAreReachable(placement); err != nil {
+	if err := s.checkHomesAreReachable(request.Context(), placement); err != nil {
 		return err
 	}
 	if err := s.admitStart(request.Context(), placement); err != nil {
@@ -70,17 +68,5 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 		body.Compress(header)
 	}
 	body.Send(writer, request)
-	return nil
-}
-
-// checkHomesAreReachable lets a balancer that ignores /readyz try another gateway at once, instead of after the timeout of a read.
-func (s *Server) checkHomesAreReachable(placement *video.Placement) error {
-	if !s.IsUnready.Load() {
-		return nil
-	}
-	suspected := slices.DeleteFunc(slices.Clone(placement.Homes[:]), func(home video.Copy) bool { return !s.Reader.GetServerState(home.Node).Suspected })
-	if len(suspected) > video.ParityFragments {
-		return api.NewProblem(http.StatusServiceUnavailable, "this gateway is unready, and cut off from %d storage nodes of video %q: use another one", len(suspected), placement.ID)
-	}
 	return nil
 }
