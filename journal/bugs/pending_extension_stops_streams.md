@@ -10,7 +10,7 @@
 
 **Rejected.** The finder proposed logging no entry at all. Gateways would then keep the old end for up to 5 minutes, and pass it to proxies, which end their open responses at that time.
 
-The markers are unchanged, so a gateway that learns of any change only from the storage nodes still answers 503. Its record may be several writes old, and an extension of the last one can restrict that.
+The markers are unchanged, so a gateway that learns of any change only from the storage nodes still answers 503. Its record may be several writes old, and an extension of the last one can restrict that. This is the limit that the manual states for every missed write, also in v0.8.0.
 
 **Test.** `TestPendingExtensionStopsNoStream` failed before. `TestPeriodEndsWhereNoRecordIsRead/ExtendedPeriod` fails without the response's lookup.
 

@@ -22,4 +22,4 @@ A renewed read keeps its revision, so a write that the log lacks is still refute
 
 **Test.** `TestProofCoversOnlyTheOutage` fails without the renewal. `TestRenewedReadLacksNoEarlierWrite` compares each renewed read with the markers of a random history, and `TestReadIsNotRenewedAcrossReusedLogNumbers` restarts the members on old disks. Each of five removed conditions fails one of them. The script passes.
 
-**Cost.** One more read of each shard every 5 s, beside the five polls of its restrictions, and each gateway receives every entry of the change log. Neither was measured at scale. Without a controller the unnumbered entries accumulate, so the polls slow down to 1,000 keys a second.
+**Cost.** One more read of each shard every 5 s, beside the five polls of its restrictions, and each gateway receives every entry of the change log. At scale that [overloaded the members](renewal_overloads_members.md), so slow polls now lengthen the interval. Without a controller the unnumbered entries accumulate, so the polls slow down to 1,000 keys a second.

@@ -34,6 +34,7 @@ var errPendingWrite = errors.New("a write of the video is pending")
 // Markers is the part of markerquorum.Prover that a Reader needs.
 type Markers interface {
 	CanProve() bool
+	CountGateways() int
 	CheckUnchanged(ctx context.Context, videoID string, position kv.Position, isAbsent bool) error
 }
 

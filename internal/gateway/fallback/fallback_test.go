@@ -14,6 +14,8 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
+const gatewayCount = 132
+
 // recorder accepts every proof, and keeps the reads that its Reader has prepared.
 type recorder struct {
 	*Reader
@@ -24,6 +26,8 @@ type recorder struct {
 }
 
 func (r *recorder) CanProve() bool { return true }
+
+func (r *recorder) CountGateways() int { return gatewayCount }
 
 func (r *recorder) CheckUnchanged(_ context.Context, videoID string, position kv.Position, isAbsent bool) error {
 	r.videoID, r.position, r.isAbsent = videoID, position, isAbsent

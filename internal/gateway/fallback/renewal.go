@@ -13,6 +13,8 @@ import (
 
 const (
 	renewalInterval = 5 * time.Second
+	// maxSharedInterval limits the effect of slow polls on the interval.
+	maxSharedInterval = 5 * time.Minute
 	// renewalTimeout bounds the polls of one round, and separately its repeated reads.
 	renewalTimeout = 2 * time.Second
 	// maxRepeatedReads and delayPerUnnumberedWrite bound a gateway's load on the members to about 50 reads and 1,000 keys a second.
@@ -22,6 +24,14 @@ const (
 
 // logPoll has consumed every write of its shard from before startedAt, and none from after endedAt.
 type logPoll struct{ startedAt, endedAt time.Time }
+
+// getDuration returns 0 for nil.
+func (p *logPoll) getDuration() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return p.endedAt.Sub(p.startedAt)
+}
 
 // logFollower is the state of RenewReads for one shard.
 type logFollower struct {
@@ -36,7 +46,7 @@ type logFollower struct {
 // remember only the outage, and not the time since a client's last request (journal/bugs/storage_restart_stops_starts_without_members.md).
 func (r *Reader) RenewReads(ctx context.Context, store *catalog.Catalog) {
 	followers := make([]logFollower, store.ShardCount())
-	for unnumberedCount := 0; wait.Sleep(ctx, max(renewalInterval, time.Duration(unnumberedCount)*delayPerUnnumberedWrite)); {
+	for interval := renewalInterval; wait.Sleep(ctx, interval); {
 		if !r.config.Markers.CanProve() { // v0.7.0 logs nothing.
 			clear(followers)
 			continue
@@ -47,11 +57,19 @@ func (r *Reader) RenewReads(ctx context.Context, store *catalog.Catalog) {
 		}
 		polls.Wait()
 		r.repeatReads(ctx, r.confirmReads(followers))
-		unnumberedCount = 0
-		for _, follower := range followers {
-			unnumberedCount += follower.checkpoint.CountUnnumberedWrites()
-		}
+		interval = computeInterval(followers, r.config.Markers.CountGateways())
 	}
+}
+
+// computeInterval lets the members serve about one poll at a time for all gateways together. A poll visits an
+// index entry for each write since the shard's compaction (journal/bugs/renewal_overloads_members.md).
+func computeInterval(followers []logFollower, gatewayCount int) time.Duration {
+	var roundDuration, unnumberedDelay time.Duration
+	for _, follower := range followers {
+		roundDuration += min(follower.previous.getDuration(), follower.latest.getDuration()) // An election delays only one.
+		unnumberedDelay += time.Duration(follower.checkpoint.CountUnnumberedWrites()) * delayPerUnnumberedWrite
+	}
+	return max(renewalInterval, unnumberedDelay, min(time.Duration(gatewayCount)*roundDuration, maxSharedInterval))
 }
 
 func (f *logFollower) pollLog(ctx context.Context, store *catalog.Catalog, shardIndex int) {

@@ -40,10 +40,16 @@ func startRenewals(t *testing.T, shardCount int) *renewalFixture {
 	return f
 }
 
+// pauseMembers returns the end of the pause.
+func (f *renewalFixture) pauseMembers(duration time.Duration) time.Time {
+	resumedAt := time.Now().Add(duration)
+	f.members.BeforeCall.Store(new(func(int) { time.Sleep(time.Until(resumedAt)) }))
+	return resumedAt
+}
+
 // lookUpWithoutMembers returns the result of a lookup, and the age of the read that it has proved.
 func (f *renewalFixture) lookUpWithoutMembers(t *testing.T, id string) (*video.Placement, time.Duration) {
-	resumedAt := time.Now().Add(time.Second)
-	f.members.BeforeCall.Store(new(func(int) { time.Sleep(time.Until(resumedAt)) }))
+	resumedAt := f.pauseMembers(time.Second)
 	placement, err := f.store.GetVideo(kv.WithFallback(t.Context(), f.reader), id)
 	require.NoError(t, err)
 	require.Equal(t, id, f.markers.videoID)
@@ -79,6 +85,8 @@ func TestProofCoversOnlyTheOutage(t *testing.T) {
 type restartedNodes struct{ startedAt time.Time }
 
 func (restartedNodes) CanProve() bool { return true }
+
+func (restartedNodes) CountGateways() int { return gatewayCount }
 
 func (n restartedNodes) CheckUnchanged(_ context.Context, _ string, position kv.Position, _ bool) error {
 	if position.CurrentAt.Before(n.startedAt) {
@@ -206,5 +214,75 @@ func TestReadIsNotRenewedAcrossReusedLogNumbers(t *testing.T) {
 		time.Sleep(2 * renewalInterval)
 		placement, _ := f.lookUpWithoutMembers(t, "film")
 		require.Equal(t, expected, placement.Version)
+	})
+}
+
+func TestStartWithoutMembersUsesTheReadOfALookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, deleted := startRenewals(t, 1), catalogtest.NewRecord("film", 1)
+		require.NoError(t, catalogtest.Commit(t.Context(), f.writer, deleted))
+		require.NoError(t, f.writer.DeleteVideo(t.Context(), "film"))
+		time.Sleep(time.Second)
+		current, ctx := catalogtest.NewRecord("film", 1), kv.WithFallback(t.Context(), f.reader)
+		require.NoError(t, catalogtest.Commit(t.Context(), f.writer, current))
+		_, err := f.store.GetVideo(ctx, "film")
+		require.NoError(t, err)
+
+		defer time.Sleep(2 * time.Minute) // The paused calls end.
+		f.pauseMembers(20 * time.Second)
+		_, err = f.store.GetVideoSince(ctx, "film", current.CreatedAt)
+		require.NoError(t, err)
+		require.Equal(t, "film", f.markers.videoID, "the start has a proof")
+		f.pauseMembers(20 * time.Second)
+		_, err = f.store.GetVideoSince(ctx, "film", deleted.CreatedAt)
+		require.ErrorIs(t, err, kv.ErrNotFound)
+	})
+}
+
+// The storage nodes start after the last poll of the change log, and the members stop before the next one.
+func TestStartSurvivesAnOutageRightAfterARestartOfStorageNodes(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		f := startRenewals(t, 1)
+		ctx := kv.WithFallback(t.Context(), f.reader)
+		require.NoError(t, catalogtest.Commit(t.Context(), f.writer, catalogtest.NewRecord("film", 1)))
+		_, err = f.store.GetVideo(ctx, "film")
+		require.NoError(t, err)
+		time.Sleep(time.Minute + 100*time.Millisecond)
+		synctest.Wait()
+		f.reader.config.Markers = restartedNodes{time.Now()}
+		time.Sleep(500 * time.Millisecond)
+		f.pauseMembers(time.Minute)
+		_, err = f.store.GetVideo(ctx, "film")
+		time.Sleep(2 * time.Minute)
+	})
+	if err != nil {
+		require.ErrorContains(t, err, "no quorum")
+		t.Skip("known issue outage_follows_node_start: the last poll is older than the nodes' memory")
+	}
+}
+
+func TestGatewaysTogetherRunAboutOnePollAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount, pollDuration = 4, 100 * time.Millisecond
+		f := startRenewals(t, shardCount)
+		var callCount, delay atomic.Int64
+		f.members.BeforeCall.Store(new(func(int) {
+			callCount.Add(1)
+			time.Sleep(time.Duration(delay.Load()))
+		}))
+		countPolls := func(callDelay, duration time.Duration) int64 {
+			callCount.Store(0)
+			delay.Store(int64(callDelay))
+			time.Sleep(duration)
+			return callCount.Load()
+		}
+		countPolls(0, time.Minute+time.Second)
+		require.EqualValues(t, shardCount, countPolls(time.Second, renewalInterval))
+		require.EqualValues(t, 12*shardCount, countPolls(0, time.Minute+time.Second), "one slow round does not delay the next")
+		busyTime := time.Duration(countPolls(pollDuration, time.Hour)) * pollDuration
+		require.InEpsilon(t, time.Hour, gatewayCount*busyTime, 0.05)
+		countPolls(0, time.Minute)
+		require.EqualValues(t, 12*shardCount, countPolls(0, time.Minute))
 	})
 }

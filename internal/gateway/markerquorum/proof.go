@@ -40,12 +40,13 @@ type Prover struct {
 }
 
 type nodeTable struct {
-	members     []*cluster.Node
-	byID        map[video.NodeID]*cluster.Node
-	ring        markers.RemovalRing
-	lastNodeID  video.NodeID
-	formatLevel uint8
-	retired     cluster.RetiredNodes
+	members      []*cluster.Node
+	byID         map[video.NodeID]*cluster.Node
+	ring         markers.RemovalRing
+	lastNodeID   video.NodeID
+	formatLevel  uint8
+	retired      cluster.RetiredNodes
+	gatewayCount int
 	// upgradedAt is when the last table below undrainFormatLevel was replaced, or zero.
 	upgradedAt time.Time
 }
@@ -59,6 +60,8 @@ func (p *Prover) SetNodes(nodes []cluster.Node, retired cluster.RetiredNodes) {
 		node := &nodes[index]
 		if table.lastNodeID = max(table.lastNodeID, node.ID); node.Role == cluster.RoleStorage && !markers.IsRemoved(node) {
 			table.members, table.byID[node.ID] = append(table.members, node), node
+		} else if node.Role == cluster.RoleGateway {
+			table.gatewayCount++
 		}
 	}
 	if previous := p.table.Load(); previous != nil {
@@ -74,6 +77,9 @@ func (p *Prover) CanProve() bool {
 	table := p.table.Load()
 	return table != nil && len(table.members) > 0 && table.formatLevel >= proofFormatLevel
 }
+
+// CountGateways returns the number of registered gateways. CanProve must have returned true.
+func (p *Prover) CountGateways() int { return p.table.Load().gatewayCount }
 
 // CheckUnchanged returns nil if no write of videoID after position was visible when the call began.
 // isAbsent means that the read has found no current version, so that a first upload may have followed it.
