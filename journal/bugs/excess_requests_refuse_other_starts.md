@@ -29,6 +29,6 @@ Charging a seek more tokens was not tried, because one viewer who scrubs at 2 se
 - For 28 minutes on the main branch, every excess read failed with 503: it had no deadline, from which its timeout was derived. The script passed, because it did not check the shared streams' clients. It does now. Another model found this.
 - [aborted_seeks_make_last_seek_excess](aborted_seeks_make_last_seek_excess.md).
 
-**Test.** The script, `TestExcessRequestsAreServedOnEveryGateway`, `TestSeekBesideManyLoadingRequestsIsExcess`, `TestExcessReadsAreNoForegroundWork`, `TestExcessReadsAreNotReported`, `TestFrequentSeeksOpenFewWindows` and `TestRateReturnsSoonAfterExcessSeeks`.
+**Test.** The script, a case of `TestViewersGatewayReadsTheBytes`, `TestSeekBesideManyLoadingRequestsIsExcess`, `TestExcessReadsAreNoForegroundWork`, `TestExcessReadsAreNotReported`, `TestFrequentSeeksOpenFewWindows` and `TestRateReturnsSoonAfterExcessSeeks`.
 
 **Cost.** Excess requests share the downloads' disk time, and are not hedged. On saturated disks that is 2%, so the clients of a shared URL wait longer than before. In the script they get about 7 to 10 segments a second while replicas are built, and 27 otherwise. With 20 URLs, 36 of 727 requests then took over a minute. A frequent seek after which the viewer stays takes one more operation.

@@ -62,6 +62,17 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		require.Equal(t, segmentBytes-7, increase["delegated_bytes_total"])
 	})
 
+	t.Run("requests beyond one viewer's rate are served on every gateway", func(t *testing.T) {
+		const seekCount = 80 // Each makes two requests.
+		content := generateContent(11, seekCount*segmentBytes)
+		paths := owner.startStream(t, owner.upload(t, "shared", content))
+		for index := seekCount - 1; index >= 0; index-- {
+			gateway, expected := owner.selectGateway(index%gatewayCount), content[index*segmentBytes:][:segmentBytes]
+			require.Equal(t, expected[:10], gateway.get(t, paths[index], "Range", "bytes=0-9").requireStatus(t, http.StatusPartialContent).body)
+			require.True(t, bytes.Equal(expected, gateway.get(t, paths[index]).requireStatus(t, http.StatusOK).body), "segment %d", index)
+		}
+	})
+
 	t.Run("the owner reloads a placement in which the sender finds a missing copy", func(t *testing.T) {
 		content := generateContent(4, segmentCount*segmentBytes)
 		record := owner.upload(t, "damaged", content)

@@ -90,20 +90,24 @@ func TestAdmittedStreamsSurviveRandomOverloads(t *testing.T) {
 	}
 }
 
+func runHardDiskOverload(t *testing.T, seed int) (paused report.Summary, overrides []string) {
+	random := rand.New(rand.NewPCG(uint64(seed), 1))
+	overrides = []string{
+		fmt.Sprintf("{seed: %d, duration: 10m, byte_scale: 0.0002, cluster: {storage_cache_bytes: %dMB}}", random.Uint32(), 250+random.IntN(250)),
+		fmt.Sprintf("fleet: [{servers: %d, fastest: 61ms, seek: 30ms, shift_fraction: 0.75, bytes_per_second: 33MB, hiccup_probability: 0.01, hiccup: 400ms}]", 13+random.IntN(3)),
+		fmt.Sprintf("catalog: {groups: [{videos: %d, length: %dm, zipf: 0.8}]}", 20+random.IntN(60), 20+random.IntN(25)),
+		hardDiskVariants[seed%len(hardDiskVariants)],
+	}
+	return runSurge(t, loadFile(t, "overload-hard-disk", overrides...), 6+6*random.Float64()), overrides
+}
+
 // TestAdmittedStreamsSurviveOverloadsOfHardDisks checks P4 where memory limits the windows. The disks are six
 // times slower than real ones, and have a sixth of the memory.
 func TestAdmittedStreamsSurviveOverloadsOfHardDisks(t *testing.T) {
 	for seed := range *caseCount / 8 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(uint64(seed), 1))
-			overrides := []string{
-				fmt.Sprintf("{seed: %d, duration: 10m, byte_scale: 0.0002, cluster: {storage_cache_bytes: %dMB}}", random.Uint32(), 250+random.IntN(250)),
-				fmt.Sprintf("fleet: [{servers: %d, fastest: 61ms, seek: 30ms, shift_fraction: 0.75, bytes_per_second: 33MB, hiccup_probability: 0.01, hiccup: 400ms}]", 13+random.IntN(3)),
-				fmt.Sprintf("catalog: {groups: [{videos: %d, length: %dm, zipf: 0.8}]}", 20+random.IntN(60), 20+random.IntN(25)),
-				hardDiskVariants[seed%len(hardDiskVariants)],
-			}
-			paused := runSurge(t, loadFile(t, "overload-hard-disk", overrides...), 6+6*random.Float64())
+			paused, overrides := runHardDiskOverload(t, seed)
 			require.Less(t, paused.StallRatio, 0.01, overrides)
 			require.Greater(t, paused.Efficiency, 0.15, overrides)
 		})

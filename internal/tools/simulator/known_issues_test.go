@@ -43,3 +43,10 @@ func TestStallsEndWithin20SecondsOfARestartOfAllServers(t *testing.T) {
 		t.Skipf("known issue slow_recovery: stall_ratio=%.3f from 20 s after the restart, expected under 0.001", run.Summary.StallRatio)
 	}
 }
+
+func TestAdmittedStreamsSurviveASurgeOnRateLimitedDisks(t *testing.T) {
+	t.Parallel()
+	if paused, _ := runHardDiskOverload(t, 353); paused.StallRatio >= 0.01 {
+		t.Skipf("known issue rate_limited_disks_exceed_p4: stall_ratio=%.3f, expected under 0.01", paused.StallRatio)
+	}
+}
