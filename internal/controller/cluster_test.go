@@ -46,6 +46,7 @@ type fakeCluster struct {
 	metrics     *metrics
 	// onStep is called before and after each pull and deletion. Its error fails the call.
 	onStep    atomic.Pointer[func(step string, node *fakeNode) error]
+	lastPull  atomic.Pointer[control.PullRequest]
 	pullCount atomic.Int64
 
 	mutex      sync.Mutex // guards the following fields and those of the nodes
@@ -120,6 +121,7 @@ func (c *fakeCluster) addNode(zone string) *fakeNode {
 	})
 	handleFake(c, mux, node, control.WriteMarkers, func(*control.WriteMarkersRequest) *control.WriteMarkersResult { return &control.WriteMarkersResult{} })
 	control.PullCopy.Handle(mux, func(_ context.Context, request *control.PullRequest) (*control.Empty, error) {
+		c.lastPull.Store(request)
 		return c.runSteps("pull", node, func() error { return c.pullCopy(node, request) })
 	})
 	control.DeleteCopies.Handle(mux, func(ctx context.Context, request *control.DeleteRequest) (*control.Empty, error) {

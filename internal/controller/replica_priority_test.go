@@ -39,6 +39,7 @@ func TestOnlyConcurrentRepairsAndDrainsThrottleAFill(t *testing.T) {
 			job := mover.Job{Purpose: purpose, Placement: c.getPlacement(record), Target: video.Copy{Node: 13, ID: video.NewCopyID()}}
 			group.Go(func() { assert.Error(t, term.mover.CreateCopy(t.Context(), job)) })
 			<-started
+			assert.Equal(t, expected, c.lastPull.Load().IsRestoration, "precedence of %s in the disk queues", purpose)
 			areRestoring = append(areRestoring, term.mover.IsRestoring())
 		}
 		close(released)

@@ -73,6 +73,7 @@ func TestRetriesProlongAShortOverloadByAtMostItsLength(t *testing.T) {
 	audience.run(2000, 0.75, 1)
 	audience.run(80, 4, 1)
 	require.Greater(t, audience.share, 0.3)
+	require.LessOrEqual(t, audience.leaseSeconds, 80.0, "the lease alone ends the lending if the attempts do not subside")
 	audience.run(150, 0.75, 1)
 	require.Less(t, audience.share, 0.01)
 }

@@ -20,7 +20,8 @@ func TestFillKeepsMostOfItsTasksOnBusyDisks(t *testing.T) {
 
 func TestFillResumesSoonAfterTheLastRestoration(t *testing.T) {
 	c, isRestoring := newSyntheticCatalog(1, 1, 12), false
-	c.config.IsRepairing, c.config.IsRecovering = func() bool { return false }, func() bool { return false }
+	// Repairs that wait may be impossible, and are queued again by every scan.
+	c.config.IsRepairing, c.config.IsRecovering = func() bool { return true }, func() bool { return false }
 	c.config.IsRestoring = func() bool { return isRestoring }
 	synctest.Test(t, func(t *testing.T) {
 		var areRestoring []bool

@@ -409,15 +409,21 @@ func TestFailbackKeepsAPurgeOfAnExpiredVersion(t *testing.T) {
 
 // A primary of v0.8.0 acknowledges a purge of an expired version without a record, so the expiry must end it on the standby.
 func TestStandbyServesNoVersionThatWasPurgedAfterItsExpiry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSimulation(t, 0, videoIDs[:1])
-		defer s.stop()
-		s.runHistory("upload, mirror, upload, expire")
-		s.mirrorVideo(false)
-		require.Empty(t, s.readPermissions(s.standby, s.ids[0]))
-		s.mirrorVideo(true)
-		require.Contains(t, s.describeVideo(s.standby, s.ids[0]), "v1 IsWithdrawn:false")
-	})
+	for _, isPurgeRecorded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, 0, videoIDs[:1])
+			defer s.stop()
+			s.runHistory("upload, mirror, upload, expire")
+			if isPurgeRecorded {
+				_, err := s.primary.catalog.PurgeRetainedVersions(t.Context(), s.ids[0], &s.uploads[s.ids[0]][0].Version, video.Precondition{})
+				require.NoError(t, err)
+			}
+			s.mirrorVideo(false)
+			require.Empty(t, s.readPermissions(s.standby, s.ids[0]), "isPurgeRecorded=%t", isPurgeRecorded)
+			s.mirrorVideo(true)
+			require.Contains(t, s.describeVideo(s.standby, s.ids[0]), "v1 IsWithdrawn:false", "isPurgeRecorded=%t", isPurgeRecorded)
+		})
+	}
 }
 
 func TestUndeleteOnAPromotedStandbyServesNoVersionThatWasPurgedAfterItsExpiry(t *testing.T) {

@@ -102,7 +102,7 @@ func TestFullTableKeepsRecentVersionsInsteadOfFrequentOnes(t *testing.T) {
 			time.Sleep(maxIdleTime)
 		}
 		require.LessOrEqual(t, table.versions.EstimatedSize(), 16)
-		for index := 28; index < 40; index++ {
+		for index := 27; index < 40; index++ {
 			require.True(t, table.IsOpen(newPlacement(index).Version), "version %d", index)
 		}
 	})

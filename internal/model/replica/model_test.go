@@ -60,6 +60,7 @@ func TestTrafficOverridesTheOperatorsSharesAndThePrior(t *testing.T) {
 	var profile model.ViewingProfile
 	prior := NewModel(newDisk(1), &profile, nil)
 	require.IsDecreasing(t, []float64{getGain(prior, audio+30), getGain(prior, low), getGain(prior, low+30), getGain(prior, high+30), getGain(prior, high+100)})
+	require.InEpsilon(t, 0.75, getGain(prior, audio+100)/getGain(prior, low), 0.05, "late audio saves almost as much as the first segment")
 
 	shares := []api.BitrateShare{{Bitrate: 5e6, Share: 95}, {Bitrate: 1e5, Share: 5}}
 	listed := NewModel(newDisk(1), &profile, shares)
