@@ -51,18 +51,23 @@ func (i *injector) requireCounters(ctx context.Context, requiredNames ...string)
 	}
 }
 
-// readCounters returns nil for a node that does not answer.
+// readCounters returns no value for a node that does not answer.
 func (i *injector) readCounters(process *localcluster.Process) map[string]int {
-	response, err := (&http.Client{Transport: i.nodeClient.Transport, Timeout: time.Second}).Get("https://" + process.Address + "/metrics")
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body) // A partial text only lowers the totals.
 	values := map[string]int{}
-	for _, match := range counterPatterns[process.Role].FindAllStringSubmatch(string(text), -1) {
+	for _, match := range counterPatterns[process.Role].FindAllStringSubmatch(i.readMetrics(process, time.Second), -1) {
 		value, _ := strconv.ParseFloat(match[2], 64)
 		values[match[1]] = int(value)
 	}
 	return values
+}
+
+// readMetrics returns the text that arrives within timeout, which may be partial or empty.
+func (i *injector) readMetrics(process *localcluster.Process, timeout time.Duration) string {
+	response, err := (&http.Client{Transport: i.nodeClient.Transport, Timeout: timeout}).Get("https://" + process.Address + "/metrics")
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // The patterns match only whole lines.
+	return string(text)
 }

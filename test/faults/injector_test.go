@@ -25,8 +25,7 @@ const (
 	// recoveryTimeout bounds a restart, a repair or a drain, which other faults may delay.
 	recoveryTimeout = 3 * time.Minute
 	// A node that answers again counts as impaired for settleTime, in which its peers reconnect.
-	settleTime    = 2 * time.Second
-	slowScrubTime = 20 * time.Second
+	settleTime = 2 * time.Second
 )
 
 // injector applies faults to a local cluster. Each worker applies one fault at a time and waits until
@@ -172,25 +171,6 @@ func waitUntilReady(nodeClient *http.Client, processes ...*localcluster.Process)
 			}
 		}
 		return nil
-	})
-}
-
-// waitUntilRepaired waits until no home copy, and no intent that could become one, is a damaged file.
-func (n *injection) waitUntilRepaired(process *localcluster.Process, damagedKeys []string) error {
-	startedAt := time.Now()
-	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
-		// Only the scrub finds damage that no read meets. It gets 1% of a busy node's channel time,
-		// so with injected service times a pass takes longer than recoveryTimeout.
-		if time.Since(startedAt) > slowScrubTime {
-			_ = n.admin.SetInjection(ctx, process.Name, api.Injection{}) // The next attempt repeats it.
-		}
-		references, err := listReferences(ctx, n.catalog)
-		for _, key := range damagedKeys {
-			if kind := references[process.Name][key]; kind == referenceHome || kind == referenceIntent {
-				return fmt.Errorf("the damaged copy %s on %s is not repaired", key, process.Name)
-			}
-		}
-		return err
 	})
 }
 
