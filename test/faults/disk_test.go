@@ -201,7 +201,8 @@ func (i *injector) watchFiles(ctx context.Context) {
 		graceEnds := listGraceEnds(ctx, i.catalog)
 		for _, file := range absent {
 			// After moveGrace, an earlier retirement of the same copy may have come and gone.
-			if after[file.node][file.key] >= referenceExtra || graceEnds[file.key].After(listedAt) && listedAt.Sub(startedAt) < moveGrace {
+			isInGrace := graceEnds[file.key].After(listedAt) && listedAt.Sub(startedAt) < moveGrace && !isRetiredAgain(ctx, i.catalog, file.key)
+			if after[file.node][file.key] >= referenceExtra || isInGrace {
 				i.damagedFiles.Store(file, nil)
 				i.t.Errorf("%s: deleted too early: copy %s on %s", formatTime(getTime()), file.key, file.node)
 			}
