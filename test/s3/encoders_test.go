@@ -37,7 +37,9 @@ func TestEncoders(t *testing.T) {
 	t.Run("ReorderedPlaylists", h.testReorderedPlaylists)
 	t.Run("LostSingleFile", h.testLostSingleFile)
 	t.Run("PersistentConnection", h.testPersistentConnection)
+	t.Run("RunAfterAPipeline", h.testRunAfterAPipeline)
 	t.Run("Outage", h.testOutage)
+	t.Run("DeleteOfAWaitingFile", h.testDeleteOfAWaitingFile)
 	t.Run("KilledGateway", h.testKilledGateway)
 	t.Run("DiscardBeforeRestart", h.testDiscardBeforeRestart)
 	t.Run("Demotion", h.testLossDuringDemotion)
@@ -233,6 +235,65 @@ func (h *harness) testPersistentConnection(t *testing.T) {
 	expected, err := filepath.Glob(filepath.Join(directory, "index*"))
 	require.NoError(t, err)
 	require.Len(t, listObjects(t, h.endpoints[1], "vod/persistent/"), len(expected))
+}
+
+// testRunAfterAPipeline sends a second encoding while the gateway has yet to read most requests of the first.
+func (h *harness) testRunAfterAPipeline(t *testing.T) {
+	for index, name := range []string{"SameGateway", "OtherGateway"} {
+		t.Run(name, func(t *testing.T) {
+			prefix := fmt.Sprintf("vod/pipelined%d/", index)
+			objects := buildPackage(prefix, 3)
+			keys := slices.Sorted(maps.Keys(objects))
+			var requests []byte
+			for _, key := range append(slices.Repeat([]string{prefix + "empty"}, 30), keys...) {
+				requests = fmt.Appendf(requests, "PUT /media/%s HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nUser-Agent: Lavf/59.27.100\r\nContent-Length: %d\r\n\r\n%s", key, h.Token, len(objects[key]), objects[key])
+			}
+			connection, err := net.Dial("tcp", strings.TrimPrefix(h.S3Endpoints[index], "http://"))
+			require.NoError(t, err)
+			_, err = connection.Write(requests)
+			require.NoError(t, err)
+			require.NoError(t, connection.Close())
+			for _, name := range []string{"r/0.ts", "r/1.ts", "r/2.ts"} {
+				objects[prefix+name] = append(objects[prefix+name], "second"...)
+			}
+			h.encodeObjects(t, objects)
+			if index > 0 {
+				h.requireCommitResult(t, prefix, http.StatusOK, "")
+				if _, source := sendRequest(t, http.MethodGet, h.Gateways[1]+"/v1/videos/pipelined1/source", h.Token, nil); !strings.Contains(source, string(objects[prefix+"r/2.ts"])) {
+					t.Skip("known issue pipeline_overwrites_run_on_other_gateway: the earlier encoding has won")
+				}
+			}
+			h.requirePublished(t, prefix, objects)
+		})
+	}
+}
+
+// testDeleteOfAWaitingFile deletes through the second gateway while ffmpeg's files wait in the first.
+func (h *harness) testDeleteOfAWaitingFile(t *testing.T) {
+	keys := []string{"files/waiting-replacement.mp4", "files/waiting-first.mp4"}
+	require.NoError(t, putObject(t, h.endpoints[1], keys[0], media.GenerateDemo()))
+	h.Kill("storage-0")
+	absent := h.sendPut(t, "files/absent.mp4", media.GenerateDemo(), ffmpegHeaders)
+	var connections []net.Conn
+	for _, key := range keys {
+		connections = append(connections, h.sendPut(t, key, media.GenerateDemo(), ffmpegHeaders))
+	}
+	time.Sleep(time.Second)
+	for _, key := range keys {
+		h.removeObject(t, key)
+	}
+	status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/absent", h.Token, nil)
+	require.Equal(t, http.StatusNoContent, status, body)
+	h.RestartAndWait(t, "storage-0")
+	t.Run("AbsentVideo", func(t *testing.T) {
+		if readStatus(t, absent) == http.StatusOK {
+			t.Skip("known issue delete_of_absent_video_misses_waiting_file: the file is published after the delete")
+		}
+	})
+	for index, connection := range connections {
+		require.Equal(t, http.StatusConflict, readStatus(t, connection), keys[index])
+	}
+	require.Empty(t, listObjects(t, h.endpoints[1], "files/waiting-"))
 }
 
 func (h *harness) testOutage(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -41,7 +40,7 @@ func (b *Barrier) WaitForRequests(ctx context.Context, pathPrefix string) error 
 	if err == nil {
 		waitUnlessNil(l.getLastRegistered())
 	}
-	for err == nil && l.hasBusyPipeline(pathPrefix) {
+	for err == nil && l.hasUnreadWrites(pathPrefix) {
 		wait.Sleep(ctx, pipelinePollInterval)
 		err = ctx.Err()
 	}
@@ -68,18 +67,4 @@ func (l *listener) waitUntilAccepted(ctx context.Context) error {
 		return cmp.Or(ctx.Err(), err)
 	}
 	return nil // A reset also ends the wait.
-}
-
-// hasBusyPipeline reports whether ffmpeg may have sent further requests under pathPrefix on a persistent connection.
-func (l *listener) hasBusyPipeline(pathPrefix string) bool {
-	for key := range l.pipelines.Range {
-		c := key.(*connection)
-		c.mutex.Lock()
-		isBusy := strings.HasPrefix(c.pipelinePath, pathPrefix) && (c.readingSince.IsZero() || time.Since(c.readingSince) < firstRequestTimeout)
-		c.mutex.Unlock()
-		if isBusy {
-			return true
-		}
-	}
-	return false
 }

@@ -26,6 +26,8 @@ type listener struct {
 
 	mutex          sync.Mutex
 	lastRegistered <-chan struct{}
+	acceptedCount  uint64
+	delayedWrites  []*delayedWrite
 }
 
 func (l *listener) getLastRegistered() <-chan struct{} {
@@ -43,6 +45,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	defer l.mutex.Unlock()
 	previous, hasRequest, isRegistered := l.lastRegistered, make(chan struct{}), make(chan struct{})
 	l.lastRegistered = isRegistered
+	l.acceptedCount++
 	go func() {
 		defer close(isRegistered)
 		select {
@@ -51,7 +54,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		waitUnlessNil(previous)
 	}()
-	return &connection{Conn: accepted, listener: l, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}, nil
+	return &connection{Conn: accepted, listener: l, index: l.acceptedCount, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}, nil
 }
 
 func waitUnlessNil(isDone <-chan struct{}) {
@@ -63,17 +66,21 @@ func waitUnlessNil(isDone <-chan struct{}) {
 type connection struct {
 	net.Conn
 	listener *listener
+	index    uint64
 	// previous is closed once all earlier connections have called register for their first request.
 	previous <-chan struct{}
 	register func()
+	// hasWritten means that ffmpeg has sent a write. Only the handler uses it.
+	hasWritten bool
 
 	mutex sync.Mutex
 	// readDeadline, unless zero, replaces idleTimeout.
 	readDeadline time.Time
 	// pipelinePath is the bucket/key of the last request, if ffmpeg has sent that on a persistent connection.
 	pipelinePath string
-	// readingSince is zero outside Read.
+	// readingSince is zero outside Read. readDuration is the sum of the earlier calls.
 	readingSince time.Time
+	readDuration time.Duration
 	// omitsResponses means that ffmpeg has sent a request without waiting for the last response.
 	omitsResponses bool
 }
@@ -102,6 +109,7 @@ func (c *connection) Read(destination []byte) (int, error) {
 	count, err := c.Conn.Read(destination)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.readDuration += time.Since(c.readingSince)
 	c.readingSince = time.Time{}
 	return count, err
 }
@@ -141,6 +149,7 @@ func (c *connection) Write(data []byte) (int, error) {
 
 func (c *connection) Close() error {
 	c.register()
+	c.setPipelinePath("")
 	c.listener.pipelines.Delete(c)
 	return c.Conn.Close()
 }

@@ -78,7 +78,12 @@ func (s *server) runPlainRequest(request fiber.Ctx) (err error) {
 		own.setPipelinePath("")
 	}
 	waitUnlessNil(own.previous)
+	markBegun := func() {}
+	if isFromFFmpeg && !staging.IsCommitName(key) {
+		markBegun = own.waitForEarlierPipelines(path)
+	}
 	write := s.Store.BeginPlainWrite(bucket, key, method == http.MethodDelete, isFromFFmpeg)
+	markBegun()
 	own.register()
 	stopWatching := watchClient(own, write, isFromFFmpeg)
 	defer func() {

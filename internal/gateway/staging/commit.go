@@ -160,9 +160,9 @@ func (s *Store) commitPrefix(ctx context.Context, d directory, plan *commitPlan)
 	return record, err
 }
 
-// commitFile makes source the current version of the video. See commitLateFile for isLate.
-func (s *Store) commitFile(ctx context.Context, d directory, object *Object, source io.ReaderAt, isLate bool) error {
-	plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planFileCommit(d, object, isLate) })
+// commitFile makes source the current version of the video. checkView, unless nil, may refuse that.
+func (s *Store) commitFile(ctx context.Context, d directory, object *Object, source io.ReaderAt, checkView viewCheck) error {
+	plan, err := readView(ctx, s, d, func(v *view) *commitPlan { return v.planFileCommit(d, object, checkView) })
 	if err != nil {
 		return err
 	} else if plan.refusal != nil {

@@ -44,13 +44,13 @@ func (p *commitPlan) listOperations(prepared *snapshot) []operation {
 	return append(slices.Clip(p.releases), operation{Kind: prepareCommit, Snapshot: prepared})
 }
 
-func (v *view) planFileCommit(d directory, object *Object, isLate bool) *commitPlan {
+func (v *view) planFileCommit(d directory, object *Object, checkView viewCheck) *commitPlan {
 	plan := v.newCommitPlan(d, &snapshot{Position: v.Position, Objects: []*Object{object}, EntryKeys: []string{object.Key}})
 	if v.isCurrent && !v.committed.IsReleased {
 		plan.releases = []operation{{Kind: releaseSnapshot, Version: v.committed.Version}}
 	}
-	if isLate {
-		plan.refusal = v.checkLateFile(object)
+	if checkView != nil {
+		plan.refusal = checkView(v, object)
 	}
 	plan.checkWithdrawal = func(v *view, _ *snapshot) error {
 		if object.UploadID != "" && v.findUpload(object.Key, object.UploadID) == nil {

@@ -41,10 +41,17 @@ func (s *Store) DeleteObjects(ctx context.Context, bucketName string, keys []str
 	}
 	directories := slices.Collect(maps.Keys(keysByDirectory))
 	results := make([]map[string]error, len(directories))
+	pendingFileDeadline := time.Now().Add(pendingFileTimeout)
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for index, d := range directories {
 		group.Go(func() error {
+			if d.isSingleFile() && mayDeleteVideos {
+				if err := s.stopPendingFile(ctx, d, pendingFileDeadline); err != nil {
+					results[index] = map[string]error{d.root: err}
+					return nil
+				}
+			}
 			results[index] = s.deleteDirectoryKeys(ctx, d, keysByDirectory[d], mayDeleteVideos)
 			return nil
 		})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
@@ -41,6 +42,21 @@ func TestLateWriteOutlastsAnOutage(t *testing.T) {
 
 func TestLateFileUndoesNoLaterDelete(t *testing.T) {
 	object := &Object{Key: "film.mp4", ArrivedAt: 2}
-	require.NoError(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 1}).planFileCommit(directory{}, object, true).refusal)
-	require.Error(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 3}).planFileCommit(directory{}, object, true).refusal)
+	require.NoError(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 1}).planFileCommit(directory{}, object, (*view).checkLateFile).refusal)
+	require.Error(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 3}).planFileCommit(directory{}, object, (*view).checkLateFile).refusal)
+}
+
+func TestLateFileReplacesOnlyAnEarlierEncoding(t *testing.T) {
+	for _, test := range []struct {
+		arrivedAt                    position // of the current version, or 0 for another client
+		deletionOrder, rollbackOrder uint64
+		isStored                     bool
+	}{{10, 0, 0, true}, {10, 5, 0, true}, {30, 0, 0, false}, {0, 0, 0, false}, {10, 40, 0, false}, {10, 0, 40, false}} {
+		record := video.Record{Version: video.NewVersion(), CreatedAt: time.Unix(1, 0)}
+		record.RollbackOrder = test.rollbackOrder
+		log := newState(0)
+		log.Snapshots = []*snapshot{{Version: record.Version, Objects: []*Object{{Key: "film.mp4", ArrivedAt: test.arrivedAt}}}}
+		err := newView(log, catalog.VideoLookup{Current: &video.Placement{Record: record}, DeletionOrder: test.deletionOrder}).checkLateFile(&Object{Key: "film.mp4", ArrivedAt: 20})
+		require.Equal(t, test.isStored, err == nil, "%+v", test)
+	}
 }

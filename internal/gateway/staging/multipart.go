@@ -148,7 +148,7 @@ func (s *Store) CompleteUpload(ctx context.Context, bucket, key, uploadID string
 		if object.ModifiedAt = s.getTime(); d.isSingleFile() {
 			return s.spoolFile(object.Size, func(file io.WriterAt) error {
 				return s.gatherExtents(ctx, d, file, placeExtents(nil, object.Extents, 0))
-			}, func(source io.ReaderAt) error { return s.commitFile(ctx, d, object, source, false) })
+			}, func(source io.ReaderAt) error { return s.commitFile(ctx, d, object, source, nil) })
 		}
 		object.Extents = nil
 		if err := s.appendToLog(ctx, d, nil, operation{Kind: completeUpload, Object: object, Parts: parts}); err != nil {

@@ -75,7 +75,8 @@ func newCommitKeyProblem(bucket *api.Bucket, key string) error {
 
 func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, object *Object, received *body) error {
 	if d.isSingleFile() {
-		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, false) })
+		checkView := s.startDeleteCheck(ctx, d, object)
+		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, checkView) })
 	}
 	write := &queuedWrite{ctx: ctx, operations: []operation{{Kind: putObject, Object: object}}, body: received}
 	return s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) })

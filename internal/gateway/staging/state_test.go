@@ -122,7 +122,7 @@ func TestUploadEndsIfItsFileIsOverwrittenBeforeTheCompaction(t *testing.T) {
 	log, cached := &simulatedLog{}, newState(0)
 	log.appendPack(t, operation{Kind: beginUpload, Object: &Object{Key: "film.mp4", UploadID: "upload"}})
 	for _, uploadID := range []string{"upload", ""} {
-		plan := log.readView(cached).planFileCommit(directory{}, &Object{Key: "film.mp4", UploadID: uploadID}, false)
+		plan := log.readView(cached).planFileCommit(directory{}, &Object{Key: "film.mp4", UploadID: uploadID}, nil)
 		plan.next.Version = video.NewVersion()
 		log.appendPack(t, plan.listOperations(plan.next)...)
 		log.current = &video.Placement{Record: video.Record{Version: plan.next.Version}}

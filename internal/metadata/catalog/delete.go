@@ -42,6 +42,16 @@ func (c *Catalog) SalvageErasure(ctx context.Context, id string, precondition vi
 	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{Order: order}}).runDelete)
 }
 
+// RecordAbsentDelete raises the deletion order of id, unless it has a current version.
+func (c *Catalog) RecordAbsentDelete(ctx context.Context, id string) error {
+	action := videostate.Delete{TrashRetention: c.trashRetention, MayLackVersions: true}
+	err := c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: video.Precondition{IfNoneMatch: "*"}, action: action}).runDelete)
+	if errors.Is(err, kv.ErrNotFound) || errors.Is(err, video.ErrPreconditionFailed) {
+		return nil
+	}
+	return err
+}
+
 type videoDelete struct {
 	*Catalog
 	id           string
@@ -116,7 +126,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	}
 	// After a rebuild, a node that it did not read may have a version of the ID.
 	action := d.action
-	if d.retired, action.MayLackVersions = state.Current, d.isDuringRebuild || state.Current == nil && getHistory(ctx).incarnation > 0; d.isDuringRebuild {
+	if d.retired, action.MayLackVersions = state.Current, action.MayLackVersions || d.isDuringRebuild || state.Current == nil && getHistory(ctx).incarnation > 0; d.isDuringRebuild {
 		if err := checkChallenge(ctx); err != nil {
 			return nil, err
 		}
