@@ -10,5 +10,12 @@
 
 **Test** `TestCommitThatTimesOutReportsItsCause`. **Cost** None.
 
-**Open** The response still calls the commit unconfirmed, although none was sent, so the script fails. Taking the refusal for proof was rejected: a catalog write repeats
-an attempt whose outcome is unknown, and the refusal may follow such an attempt.
+## The outcome
+
+**Symptom** The response still called the commit unconfirmed, although none was sent.
+
+**Fix** The catalog reports whether any attempt has sent a transaction. If none has, the version cannot take effect, and a write of the S3 endpoint may be repeated.
+
+**Test** `TestOnlyACommitThatWasSentIsUnconfirmed`, and the script. **Cost** None.
+
+**Rejected** Taking the refusal for proof: it may follow an attempt whose outcome is unknown. A successful abort is none either, because it also succeeds if a lost catalog had the intent.

@@ -213,6 +213,7 @@ func (u *upload) enforceWriteTimeout(ctx context.Context, source io.ReaderAt, ca
 func (u *upload) commit(ctx context.Context, request Request) (replaced *video.Record, err error) {
 	defer u.commits.enter(ctx, u.record.ID)()
 	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns, KeepsPublicPatterns: request.KeepsPublicPatterns, Period: request.Period}
+	options.MayHaveCommitted = new(false)
 	err = resolveOutcome(ctx, cmp.Or(request.ResolveTimeout, resolveTimeout), func(ctx context.Context) (err error) {
 		replaced, err = u.Catalog.CommitUploadWithOptions(ctx, &u.record, options)
 		return err
@@ -220,7 +221,7 @@ func (u *upload) commit(ctx context.Context, request Request) (replaced *video.R
 	switch {
 	case err == nil || errors.Is(err, video.ErrPreconditionFailed) || errors.Is(err, catalog.ErrStandby) || errors.Is(err, video.ErrEmptyPeriod):
 		return replaced, err
-	case errors.Is(err, catalog.ErrUploadAborted):
+	case errors.Is(err, catalog.ErrUploadAborted) || !*options.MayHaveCommitted:
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	default:
 		return nil, fmt.Errorf("%w: the commit of version %s is %w: %w", ErrUnavailable, u.record.Version, ErrUnconfirmed, err)

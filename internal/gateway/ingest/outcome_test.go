@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 )
 
@@ -25,4 +27,22 @@ func TestCommitThatTimesOutReportsItsCause(t *testing.T) {
 		})
 		require.ErrorIs(t, err, catalog.ErrTooFewMarkers)
 	})
+}
+
+func TestOnlyACommitThatWasSentIsUnconfirmed(t *testing.T) {
+	for _, isSent := range []bool{false, true} {
+		store := catalogtest.Start(t, 1)
+		pending := &upload{Uploader: &Uploader{Catalog: store}, record: *catalogtest.NewRecord("film", 1)}
+		require.NoError(t, store.BeginUpload(t.Context(), pending.record.Reference(), pending.record.Homes[:]))
+		store.SetMarkerWriter(func(context.Context, catalog.MarkerBatch) error { return catalog.ErrTooFewMarkers })
+		store.SetVersionCheck(func(context.Context, catalog.MarkerBatch) error {
+			if !isSent {
+				return catalog.ErrTooFewMarkers
+			}
+			return nil
+		})
+		_, err := pending.commit(t.Context(), Request{ResolveTimeout: time.Second})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Equal(t, isSent, errors.Is(err, ErrUnconfirmed), err)
+	}
 }

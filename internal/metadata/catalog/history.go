@@ -27,6 +27,8 @@ type history struct {
 	requiresHideRange bool
 	// hasPendingWrite is set by the commit of a change with markers.
 	hasPendingWrite atomic.Bool
+	// hasSentChange is set before any transaction is sent.
+	hasSentChange atomic.Bool
 }
 
 type historyContextKey struct{}

@@ -169,6 +169,8 @@ type CommitOptions struct {
 	KeepsPublicPatterns bool
 	// Period, unless nil, has the bounds that replace the video's.
 	Period *video.Period
+	// MayHaveCommitted, unless nil, becomes true if a transaction is sent. Until then, no failure leaves the outcome unknown.
+	MayHaveCommitted *bool
 }
 
 // CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
@@ -185,6 +187,9 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 	}
 	err = c.runConfirmed(ctx, record.ID, func(ctx context.Context) (err error) {
 		replaced, err = c.commitUpload(ctx, record, options)
+		if options.MayHaveCommitted != nil && getHistory(ctx).hasSentChange.Load() {
+			*options.MayHaveCommitted = true
+		}
 		return err
 	})
 	return replaced, err

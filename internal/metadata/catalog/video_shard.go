@@ -67,6 +67,7 @@ func (s *shard) encodeChanges(prepare func(context.Context) (*change, error)) fu
 		encoded, expected := &kv.Change{Conditions: slices.Concat(next.conditions, added.conditions), Operations: slices.Concat(next.operations, added.operations)}, getHistory(ctx)
 		if expected != nil {
 			encoded.Conditions = append(encoded.Conditions, expected.isUnchanged())
+			expected.hasSentChange.Store(true)
 			if attempt := GetAttempt(ctx); attempt != nil { // A hide may have effects before its receipt.
 				attempt.mayHaveCommitted.Store(true)
 			}
