@@ -12,4 +12,9 @@
 
 **Cost.** None.
 
-**Open.** The check also saw an unannounced `Content-MD5` trailer ignored, and a wrong `Content-Digest` trailer beside a digest suffix. An unannounced trailer over HTTP/2 is untested.
+## Further trailers
+
+The check also saw an unannounced `Content-MD5` trailer ignored, and a wrong `Content-Digest` trailer beside a digest suffix. Only announced names were checked, and the suffix replaced the trailer.
+Both now get 400 (`TestUploadIsCheckedBeforeItsCommit/further_trailers`).
+
+**Open.** Over HTTP/2, net/http copies only the announced fields to the request, so the shared map does not help (`TestUnannouncedTrailerOfHTTP2ReachesTheHandler`). A fix needs a change of that library.

@@ -1,16 +1,20 @@
 package cluster_test
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
@@ -63,6 +67,38 @@ func (h harness) putChunks(t *testing.T, id string, content io.Reader, idempoten
 	return response{status: received.StatusCode, header: received.Header, body: body}
 }
 
+// testFurtherTrailers sends unannounced ones, beside a correct digest suffix or alone.
+func (h harness) testFurtherTrailers(t *testing.T) {
+	content := generateContent(11, 1000)
+	sum := sha256.Sum256(content)
+	for _, test := range []struct {
+		hasSuffix      bool
+		trailer        string
+		expectedStatus int
+	}{
+		{false, "Content-MD5: AAAAAAAAAAAAAAAAAAAAAA==", http.StatusBadRequest},
+		{true, "Content-MD5: AAAAAAAAAAAAAAAAAAAAAA==", http.StatusBadRequest},
+		{true, "Content-Digest: " + formatDigest(nil), http.StatusBadRequest},
+		{true, "Repr-Digest: " + formatDigest(nil), http.StatusBadRequest},
+		{true, "Content-Digest: " + formatDigest(content), http.StatusCreated},
+	} {
+		body, header := content, ""
+		if test.hasSuffix {
+			body, header = slices.Concat(content, sum[:]), api.DigestHeader+": "+api.DigestSuffix+"\r\n"
+		}
+		connection, err := net.Dial("tcp", strings.TrimPrefix(h.gateway, "http://"))
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(connection, "PUT /v1/videos/further?segment_bytes=10000 HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n%s\r\n%x\r\n%s\r\n0\r\n%s\r\n\r\n",
+			h.Token, header, len(body), body, test.trailer)
+		require.NoError(t, err)
+		received, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		require.NoError(t, received.Body.Close())
+		require.NoError(t, connection.Close())
+		assert.Equal(t, test.expectedStatus, received.StatusCode, "%+v", test)
+	}
+}
+
 func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, twelveServers)
@@ -106,6 +142,7 @@ func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 			put("?segment_bytes=10000", api.DigestHeader)(t, "invalid", []byte{1}, digest).requireProblem(t, http.StatusBadRequest, "digest")
 		}
 	})
+	t.Run("further trailers", h.testFurtherTrailers)
 	t.Run("public revision", func(t *testing.T) {
 		content, send := generateContent(7, 1000), put("?segment_bytes=10000", api.IfPublicRevisionHeader)
 		h.upload(t, "revised", content)

@@ -41,6 +41,11 @@ func parseBodyDigest(request *http.Request) (ingest.ExpectedDigest, *api.Problem
 		trailer = request.Trailer
 	}
 	values = append(values, listDigests(trailer)...)
+	for name := range trailer { // checkTrailers has seen only the announced ones.
+		if isRestrictingField(name) && !slices.Contains(digestFields, name) && request.Header[name] == nil {
+			return nil, newTrailerProblem(name)
+		}
+	}
 	for _, name := range listAnnouncedTrailers(request.Header, trailer) {
 		if len(values) == 0 && slices.Contains(digestFields, name) {
 			return nil, api.NewProblem(http.StatusBadRequest, "the announced trailer %s is missing: a proxy may have dropped it, so send the digest as a header, or upgrade the client", name)
@@ -53,20 +58,21 @@ func parseBodyDigest(request *http.Request) (ingest.ExpectedDigest, *api.Problem
 func withDigestSuffix(handler httpio.HandlerFunc) httpio.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		if slices.Equal(request.Header[api.DigestHeader], []string{api.DigestSuffix}) {
+			sentTrailer := request.Trailer
 			request = request.Clone(request.Context())
 			request.Header.Del(api.DigestHeader)
 			request.ContentLength, request.Trailer = -1, http.Header{api.DigestHeader: nil}
-			request.Body = &suffixedBody{request.Body, bufio.NewReaderSize(request.Body, spoolChunkBytes), request.Trailer}
+			request.Body = &suffixedBody{request.Body, bufio.NewReaderSize(request.Body, spoolChunkBytes), request.Trailer, sentTrailer}
 		}
 		return handler(writer, request)
 	}
 }
 
-// suffixedBody moves the last sha256.Size bytes of source to trailer.
+// suffixedBody moves the last sha256.Size bytes of source to trailer, and adds the fields of sentTrailer.
 type suffixedBody struct {
 	io.Closer
-	source  *bufio.Reader
-	trailer http.Header
+	source               *bufio.Reader
+	trailer, sentTrailer http.Header
 }
 
 func (b *suffixedBody) Read(buffer []byte) (int, error) {
@@ -78,7 +84,8 @@ func (b *suffixedBody) Read(buffer []byte) (int, error) {
 	case len(next) < sha256.Size:
 		return 0, fmt.Errorf("its digest needs %d bytes: %w", sha256.Size, io.ErrUnexpectedEOF)
 	default:
-		b.trailer.Set(api.DigestHeader, api.FormatDigest(next))
+		maps.Copy(b.trailer, b.sentTrailer)
+		b.trailer[api.DigestHeader] = append([]string{api.FormatDigest(next)}, b.sentTrailer[api.DigestHeader]...)
 	}
 	return 0, err
 }

@@ -139,10 +139,14 @@ func (d declaredInput) checkTrailers(request *http.Request, pattern string) erro
 	for _, name := range listAnnouncedTrailers(request.Header, request.Trailer) {
 		isApplied := request.Header[name] != nil || readsDigest && slices.Contains(digestFields, name)
 		if isWriteMethod(request.Method) && isRestrictingField(name) && !isApplied {
-			return api.NewProblem(http.StatusBadRequest, "the trailer %.80s is not supported here: only the digest of a PUT without Content-Length may be a trailer", name)
+			return newTrailerProblem(name)
 		}
 	}
 	return nil
+}
+
+func newTrailerProblem(name string) *api.Problem {
+	return api.NewProblem(http.StatusBadRequest, "the trailer %.80s is not supported here: only the digest of a PUT without Content-Length may be a trailer", name)
 }
 
 var adviceByHeader = map[string]string{
