@@ -1,6 +1,6 @@
 # Viewers stalled on 1,800 servers after a power loss
 
-Open. The trial has not been repeated, and its logs are lost. No test shows it, because nothing on one machine reproduces it.
+Closed without a proven cause: [later trials](../../docs/benchmarks.md) of that size passed the same fault. Its logs are lost. No test shows it, because nothing on one machine reproduces it.
 
 **Found by** the [trial of the full peak](../library-on-machines.md#1800-servers).
 

@@ -13,4 +13,9 @@ or after a delete and an upload. A plain upload inherits the takedown.
 
 **Cost.** One more read for a recorded delete of an absent video.
 
-**Rejected.** Letting no delete end it: it would return after an upload, a publish and a delete. A delete without a trash still ends it, as for any video, and so does one during a rebuild.
+**Rejected.** Letting no delete end it: it would return after an upload, a publish and a delete. A delete without a trash still ends it, as for any video.
+
+## A delete during a rebuild
+
+That delete cannot renew the value, because the catalog may lack the deny list. The rebuild now gives it the order of the last delete, unless a version or an erasure has followed it.
+Each rebuild derives this from the markers again. The value keeps its expiry. `TestDeleteDuringARebuildKeepsAnUncopiedAvailability` failed without the fix.

@@ -203,7 +203,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 			recovery.Notices = append(recovery.Notices, notice)
 		}
 	}
-	if later := video.SelectLaterDenyList(state.DenyList, evidence.denyList); later != state.DenyList {
+	if later := keepUncopiedAvailability(video.SelectLaterDenyList(state.DenyList, evidence.denyList), state.Merge(recovery.Deletions), versions); later != state.DenyList {
 		recovery.DenyList = later
 	}
 	for _, hiding := range evidence.hidings {

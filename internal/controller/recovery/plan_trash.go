@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -110,4 +111,20 @@ func (v *mergedVersion) setDeletion(record *video.Record) {
 		}
 		v.reorderedRecord = record
 	}
+}
+
+// keepUncopiedAvailability returns list, or a copy whose uncopied availability outlasts the deletes that have found no video.
+// A delete during a rebuild cannot renew it, because the catalog may lack the list. Each rebuild derives this again, so it needs no marker.
+func keepUncopiedAvailability(list *video.DenyList, deletions schema.Deletions, versions []*mergedVersion) *video.DenyList {
+	if list == nil || list.Uncopied.Held.Availability.IsZero() {
+		return list
+	}
+	order := list.Uncopied.DeletionOrder
+	hasLaterVersion := slices.ContainsFunc(versions, func(merged *mergedVersion) bool { return merged.order > order })
+	if hasLaterVersion || deletions.ErasureOrder > order || deletions.TrashOrder <= order {
+		return list
+	}
+	renewed := *list
+	renewed.Uncopied.DeletionOrder = deletions.TrashOrder
+	return &renewed
 }

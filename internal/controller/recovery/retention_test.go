@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -58,6 +59,32 @@ func TestDeletesDuringARebuildKeepBothDeleters(t *testing.T) {
 			stored, err := f.catalog.GetStoredVersion(f.Context(), record.Reference())
 			require.NoError(f, err)
 			require.Equal(f, []string{"legal", "script"}, []string{stored.Deletion.Actor.TokenName, stored.Deletion.OtherActor.TokenName}, "isLostAgain=%t", isLostAgain)
+		})
+	}
+}
+
+// The erasure of the last version in the trash leaves its withdrawal as an uncopied availability.
+func TestDeleteDuringARebuildKeepsAnUncopiedAvailability(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		laterWrites              string
+		isLostAgain, isWithdrawn bool
+	}{{"", false, true}, {"", true, true}, {"upload publish", false, false}, {"upload publish trash empty", false, false}} {
+		runWithFixture(t, func(f *fixture) {
+			f.publishMarkers()
+			records := f.runWrites("pilot", "upload withdraw trash", 1, nil)
+			_, err := f.catalog.EraseTrashedVersion(f.Context(), "pilot", records[0].Version)
+			require.NoError(f, err)
+			f.runWrites("pilot", test.laterWrites, 1, nil)
+			f.replaceCatalog(nil)
+			f.catalog.SetTrashRetention(time.Hour)
+			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
+			require.Nil(f, f.runRebuilder())
+			if test.isLostAgain {
+				f.recoverCatalog(nil)
+			}
+			time.Sleep(catalog.MaxTakedownLead)
+			require.Equal(f, test.isWithdrawn, f.uploadVideo("pilot", 1, 0).Availability.IsWithdrawn, "%+v", test)
 		})
 	}
 }

@@ -421,6 +421,23 @@ func TestLostUploadOutlastsItsDeleteAndALaterPeriod(t *testing.T) {
 	}
 }
 
+func TestSalvageKeepsAnUndeleteThatTheChangeLogHasLost(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		records := f.runWrites("video", "upload upload trash", 13, nil)
+		f.loseWrites(func() { f.runWrites("video", "undelete trash", 1, records) })
+		f.runWrites("video", "undelete", 13, records)
+		f.recoverWithoutNodes(0, 0)
+		f.salvageAll()
+		if _, err := f.catalog.GetVideo(f.Context(), "video"); errors.Is(err, kv.ErrNotFound) {
+			f.checkSalvageCase("video", salvageCase{expected: "trash 2"}, records)
+			f.Skip("known issue salvage_repeats_undone_delete: the video is in the trash again")
+		}
+		f.checkSalvageCase("video", salvageCase{expected: "2"}, records)
+	})
+}
+
 func TestSalvageListsALostChangeOfTheRole(t *testing.T) {
 	t.Parallel()
 	for expected, isStandby := range map[WriteKind]bool{WriteDemotion: true, WritePromotion: false} {

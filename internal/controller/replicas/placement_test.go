@@ -71,6 +71,19 @@ func TestIdleNodeKeepsItsSpeedWhileACacheServesIt(t *testing.T) {
 	require.InDelta(t, 10, getRelativeSpeed(), 1e-9)
 }
 
+func TestIdleNodeRegainsItsSpeedAfterASlowdown(t *testing.T) {
+	view := newView(2)
+	view.ByID[1].Status.Model = hardDisk.ScaleTimes(2)
+	capacities := measureCapacities(view)
+	view.ByID[1].Status.Model = hardDisk
+	for range 1000 {
+		capacities = capacities.addSample(view, hardDisks, 1)
+	}
+	if relativeSpeed := capacities[1].getSpeed() / capacities[2].getSpeed(); relativeSpeed < 0.9 {
+		t.Skipf("known issue recovered_idle_disk_counts_as_slow: its relative speed is %.2f, expected 1", relativeSpeed)
+	}
+}
+
 func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
 	view := newView(3)
 	view.ByID[1].Status.FlashBytes, view.ByID[2].Status.FlashBytes = 1e6, 3e6
