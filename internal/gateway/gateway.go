@@ -252,7 +252,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		RetainReplacedFor: max(config.StreamLifetime+clockSkewAllowance, config.TrashRetention),
 	}
 	sender := response.NewSender(limits.sending, config.SpoolDir, &g.spillQuota, registerer)
-	g.forwarder = forwarding.New(forwarding.Config{Name: process.Name, Client: process.Client, Cache: cache, Sender: sender, Metrics: registerer})
+	g.forwarder = forwarding.New(forwarding.Config{Name: process.Name, Client: process.Client, Cache: cache, Sender: sender, Metrics: registerer, SetExcessLoad: g.outage.setExcessLoad})
 	g.playback = playback.NewServer(playback.Config{
 		PlaybackPathLifetime: config.PlaybackPathLifetime, StreamLifetime: config.StreamLifetime, Policy: config.Policy,
 		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: downloads, Metrics: registerer, MPDMemoryBytes: limits.mpds,

@@ -37,14 +37,24 @@ type outageState struct {
 	// listener is that of the public port. connections also has those of the S3 port.
 	listener    *readiness.Listener
 	connections atomic.Pointer[descriptors.Pool]
+	// hasExcessLoad makes each playback response close its connection.
+	hasExcessLoad atomic.Bool
+}
+
+// setExcessLoad returns requests to the load balancer without ending any that is in progress.
+func (s *outageState) setExcessLoad(hasExcessLoad bool) {
+	if s.hasExcessLoad.Swap(hasExcessLoad) != hasExcessLoad {
+		s.listener.SetOverloaded(hasExcessLoad)
+	}
 }
 
 // setStarved makes clients fail over at once, in a way that needs no further CPU time (journal/readiness.md).
 func (s *outageState) setStarved(isStarved bool) {
-	s.listener.SetSuspended(isStarved)
-	if connections := s.connections.Load(); isStarved && connections != nil {
-		connections.ShutDownConnections()
+	if connections := s.connections.Load(); connections != nil {
+		connections.SetShuttingDown(isStarved)
+		defer connections.ContinueShutdown(nil)
 	}
+	s.listener.SetSuspended(isStarved)
 }
 
 // prepareOutages must precede every read of the catalog.

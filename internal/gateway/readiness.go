@@ -60,6 +60,9 @@ func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Reques
 	if err := g.waitForConnections(request.Context()); err != nil {
 		return err
 	}
+	if g.outage.hasExcessLoad.Load() {
+		writer.Header().Set("Connection", "close")
+	}
 	return g.playback.Serve(writer, request)
 }
 

@@ -5,11 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,7 +29,8 @@ type Pool struct {
 	maxCount int
 	// connections has each open connection, with its element of idle or nil.
 	connections map[net.Conn]*list.Element
-	idle        list.List // of idleConnection, the oldest first
+	idle        list.List                     // of idleConnection, the oldest first
+	shutdown    atomic.Pointer[shutdownState] // nil except during SetShuttingDown
 }
 
 type idleConnection struct {
@@ -68,6 +68,7 @@ func LimitConnections(ctx context.Context, listener net.Listener, pools ...*Pool
 // RecordState serves as http.Server.ConnState.
 func (l *Listener) RecordState(connection net.Conn, state http.ConnState) {
 	for _, pool := range l.pools {
+		pool.ContinueShutdown(connection)
 		pool.recordState(connection, state)
 	}
 }
@@ -141,35 +142,4 @@ func (p *Pool) takeExcessConnection() (excess net.Conn, hasRoom bool) {
 		delete(p.connections, excess)
 	}
 	return excess, hasRoom
-}
-
-// ShutDownConnections ends the connections that are a syscall.Conn, which those of S3 encoders are not. On a starved
-// process, other goroutines wait behind all handlers, and so does this one once it is preempted, so both are tried.
-func (p *Pool) ShutDownConnections() {
-	p.mutex.Lock()
-	connections := slices.Collect(maps.Keys(p.connections))
-	p.mutex.Unlock()
-	for _, connection := range connections {
-		go shutDownConnection(connection)
-	}
-	for _, connection := range connections {
-		shutDownConnection(connection)
-	}
-}
-
-// shutDownConnection, unlike Close, waits for no other goroutine.
-func shutDownConnection(connection net.Conn) {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
-	}
-	exposed, isExposed := connection.(syscall.Conn)
-	if !isExposed {
-		return
-	}
-	if socket, err := exposed.SyscallConn(); err == nil {
-		// The connection may have ended already. A raw call keeps the processor.
-		_ = socket.Control(func(descriptor uintptr) {
-			_, _, _ = syscall.RawSyscall(syscall.SYS_SHUTDOWN, descriptor, syscall.SHUT_RDWR, 0)
-		})
-	}
 }

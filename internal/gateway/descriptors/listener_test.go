@@ -105,7 +105,8 @@ func TestNewConnectionWaitsWhileAllOthersHaveRequests(t *testing.T) {
 func TestShutDownConnectionsEndsAWaitingRequest(t *testing.T) {
 	pool := NewPool(t.Context())
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		pool.ShutDownConnections()
+		pool.SetShuttingDown(true)
+		pool.ContinueShutdown(nil)
 		<-request.Context().Done()
 	}))
 	limited := LimitConnections(t.Context(), server.Listener, pool)

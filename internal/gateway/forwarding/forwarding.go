@@ -42,6 +42,8 @@ type Config struct {
 	Cache   *segmentcache.Cache // bounds the memory of the responses being received
 	Sender  *response.Sender
 	Metrics prometheus.Registerer
+	// SetExcessLoad is told during MonitorLoad whether the balancer should send requests to other gateways.
+	SetExcessLoad func(bool)
 }
 
 // Forwarder is safe for concurrent use.
@@ -55,14 +57,15 @@ type Forwarder struct {
 	runs    *otter.Cache[uint64, run]
 	adopted *otter.Cache[uint64, struct{}]
 
-	load loadMonitor
+	load   loadMonitor
+	excess excessDetector
 
 	// ServeReads sets reader and queryClient.
 	reader          *fetch.Reader
 	queryClient     *transport.Client
 	pendingRequests sync.Map // *pendingRequest by its ID
 
-	forwardedRequests, forwardedStarts, forwardedBytes, delegatedBytes, fallbacks, heartbeats prometheus.Counter
+	forwardedRequests, forwardedStarts, forwardedBytes, delegatedBytes, fallbacks, heartbeats, excessSeconds prometheus.Counter
 }
 
 // New returns a Forwarder that knows no other gateway.
@@ -79,6 +82,7 @@ func New(config Config) *Forwarder {
 		delegatedBytes:    newCounter("delegated_bytes_total", "Body bytes of forwarded requests that this gateway obtained itself, as their owners ordered."),
 		fallbacks:         newCounter("forwarding_fallbacks_total", "Forwarded requests that this gateway then answered itself."),
 		heartbeats:        newCounter("forwarding_heartbeats_total", "Heartbeats sent to silent or failed gateways."),
+		excessSeconds:     newCounter("excess_load_seconds_total", "Time in which this gateway refused connections, because it lacked CPU time that the others had."),
 	}
 	f.peers.Store(new(map[gatewayID]*peer))
 	f.load.current.Store(&ownLoad{})

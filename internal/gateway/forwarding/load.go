@@ -109,12 +109,15 @@ func (m *loadMonitor) addSample(sample loadSample, getPeerDelay func() time.Dura
 
 // MonitorLoad lasts until ctx ends. isFull reports whether this gateway's own admission limit allows no start.
 func (f *Forwarder) MonitorLoad(ctx context.Context, isFull func() bool) {
-	for ctx.Err() == nil {
+	go f.monitorExcessLoad(ctx)
+	for previousDelay := time.Duration(0); ctx.Err() == nil; {
 		// A fixed interval could stay in phase with a quota's period.
 		interval, sleptAt := meanSampleInterval/2+rand.N(meanSampleInterval), time.Now()
+		f.excess.sleep.Store(&pendingSleep{sleptAt.Add(interval), previousDelay})
 		nonblock.Sleep(interval)
 		elapsed := max(time.Since(sleptAt), interval)
-		f.load.addSample(loadSample{elapsed, elapsed - interval, isFull()}, f.getMedianPeerDelay)
+		previousDelay = elapsed - interval
+		f.load.addSample(loadSample{elapsed, previousDelay, isFull()}, f.getMedianPeerDelay)
 	}
 }
 

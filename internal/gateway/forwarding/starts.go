@@ -43,8 +43,9 @@ func (f *Forwarder) RelayStart(writer http.ResponseWriter, request *http.Request
 
 // IsTierOverloaded reports whether this gateway and many others are overloaded although they have offloaded what they can.
 // The balancer then sends them too much, and would do so with the requests of a stream that any other gateway starts.
+// A gateway that can return its excess to the balancer is not overloaded in that sense.
 func (f *Forwarder) IsTierOverloaded() bool {
-	if own := f.load.current.Load(); !own.lacksAffinity || own.overloadTime < minOverloadTime {
+	if own := f.load.current.Load(); !own.lacksAffinity || own.overloadTime < minOverloadTime || f.excess.isRecent.Load() {
 		return false
 	}
 	peers, overloadedCount := *f.peers.Load(), 1

@@ -1,0 +1,78 @@
+package forwarding
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+// A gateway that cannot even forward its share of the requests returns the excess to the load
+// balancer, by refusing connections (journal/bugs/uniform_balancer_slow_gateway.md).
+const (
+	// A wake-up that is late by overloadDelay shows an excess within excessMemory of the last one, or if all have been late
+	// by minOffloadDelay, unlike the peers', for minLateTime. The first late one may end a pause, and does not count.
+	minLateTime, excessMemory = 300 * time.Millisecond, 10 * time.Second
+	// A balancer may eject a gateway after one refusal, so only one, or maxSlowShare of all, may lack spare CPU time.
+	maxSlowShare = 0.25
+)
+
+// pendingSleep is the present sleep of MonitorLoad.
+type pendingSleep struct {
+	dueAt         time.Time
+	previousDelay time.Duration
+}
+
+// excessDetector belongs to monitorExcessLoad. Only sleep and isRecent are for concurrent use.
+type excessDetector struct {
+	sleep                atomic.Pointer[pendingSleep]
+	wasLate              bool
+	lateTime, memoryLeft time.Duration
+	// isRecent is the result for the last sample that was late by overloadDelay, until excessMemory has passed.
+	isRecent atomic.Bool
+}
+
+// monitorExcessLoad uses a runtime timer, which, unlike the sleep that it observes, does not wait behind the requests.
+func (f *Forwarder) monitorExcessLoad(ctx context.Context) {
+	for sleptAt := time.Now(); wait.Sleep(ctx, meanSampleInterval); sleptAt = time.Now() {
+		if sleep := f.excess.sleep.Load(); sleep != nil {
+			sample := loadSample{elapsed: time.Since(sleptAt), delay: max(sleep.previousDelay, time.Since(sleep.dueAt))}
+			hasExcess := f.detectExcessLoad(sample)
+			if f.SetExcessLoad(hasExcess); hasExcess {
+				f.excessSeconds.Add(sample.elapsed.Seconds())
+			}
+		}
+	}
+}
+
+// detectExcessLoad reports whether the balancer should send requests elsewhere until the next sample.
+func (f *Forwarder) detectExcessLoad(sample loadSample) bool {
+	state, own := &f.excess, f.load.current.Load()
+	isLate := sample.delay >= minOffloadDelay && f.havePeersSpareTime(sample.delay)
+	if state.lateTime += sample.elapsed; !isLate || !state.wasLate {
+		state.lateTime = 0
+	}
+	state.wasLate, state.memoryLeft = isLate, state.memoryLeft-sample.elapsed
+	isOverloaded, isLasting := sample.delay >= overloadDelay, state.lateTime >= minLateTime || state.memoryLeft > 0
+	// The peers report means, which lag behind a sample when all gateways become slow together.
+	hasExcess := isOverloaded && isLasting && own.lacksAffinity && f.havePeersSpareTime(own.delay)
+	if hasExcess {
+		state.memoryLeft = excessMemory
+	}
+	if isOverloaded || state.memoryLeft <= 0 {
+		state.isRecent.Store(hasExcess)
+	}
+	return hasExcess
+}
+
+// havePeersSpareTime counts a peer without a current report as slow.
+func (f *Forwarder) havePeersSpareTime(ownDelay time.Duration) bool {
+	peers, slowCount := *f.peers.Load(), 1
+	for _, candidate := range peers {
+		if report, isCurrent := candidate.getLoad(); !isCurrent || report.isFull || report.delay >= min(overloadDelay, ownDelay/offloadFactor) {
+			slowCount++
+		}
+	}
+	return len(peers) > 0 && slowCount <= max(1, int(maxSlowShare*float64(len(peers)+1)))
+}
