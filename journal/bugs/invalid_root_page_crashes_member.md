@@ -15,4 +15,6 @@
 **What failed.** A cycle of pages still ended the process: bbolt's search recurses without a limit, and Go cannot recover from a stack overflow. The limit seemed to belong in bbolt.
 The adapter now follows each cursor's path through the mapped pages first, to a depth of 64 (`TestPageCycleInAnOpenDatabaseIsReportedAsDamage`). That repeats each binary search; its cost was not measured.
 
-An invalid page that only bbolt's commit reads still ends the process. Its restart finds the damage.
+An invalid page that only bbolt's commit reads still ends the process, such as the sibling with which it merges a shrunken page (`TestInvalidPageThatOnlyACommitReadsIsReportedAsDamage`). Its restart finds the damage.
+Two fixes were only read against the sources. The commit hook could commit under a guard, but etcd ends its read transaction after the hook, so a commit that enlarges the mapping would deadlock.
+Checking the neighbors of each deleted key's pages would slow compactions, and miss an invalid overflow count, which the commit reads when it frees a page.

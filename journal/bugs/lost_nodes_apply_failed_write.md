@@ -35,3 +35,8 @@ Witnesses that are down, and first uploads, are the subject of [drain_discards_f
 **Test.** `TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes`. For lost nodes, `TestRebuildWithLostNodesDecidesAFailedDelete`.
 
 **Cost.** The start of a drain sends as many markers as an election.
+
+## Nodes that v0.7.0 declared lost
+
+**Open.** Its rosters still list them, like any node that was down during a rebuild. If they return after the catalog's loss, nothing tells them from members whose acknowledged writes must count.
+`TestNodesThatV070DeclaredLostApplyNoFailedDelete` shows it with rosters in that form. No fix was tried.

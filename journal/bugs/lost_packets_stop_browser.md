@@ -61,3 +61,7 @@ Tests: `TestIsolatedWrongCountersRemoveNoPicture`, `TestDeclaredLengthTellsACoun
 **Fix** Such a gap is a loss again, unless the other PIDs show a jump. The [table](counter_jump_drops_pictures.md) has the effect and the cost.
 
 **Test** The tests above delete single packets again, and `LostVideoPacket` expects the repair and ffmpeg's strict decoding. `TestLossBetweenContinuousTablesIsRepaired` is new.
+
+## What remains
+
+`TestLossOfSixteenPacketsIsRepaired` is the expected failure. Such a loss within one picture leaves no trace in any header, so finding it needs a decoder. For heavy losses and long GOPs, see [the rules that were tried](#how-much-to-drop).

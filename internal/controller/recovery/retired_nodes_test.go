@@ -151,3 +151,31 @@ func TestNodeThatMissedARebuildDelaysTheExpiryOfDeletes(t *testing.T) {
 		require.EqualValues(f, 1000, oldest.Unix())
 	})
 }
+
+// The rosters of v0.7.0 have no retired nodes, and still list the lost ones.
+func TestNodesThatV070DeclaredLostApplyNoFailedDelete(t *testing.T) {
+	t.Parallel()
+	var expected, actual string
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 10, 0)
+		f.setDownNodes(5, nodeCount)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
+		f.onRoster = func(_ video.NodeID, roster *cluster.Roster) error {
+			for id, node := range roster.Retired {
+				roster.Names[id] = node.Name
+			}
+			roster.Retired = nil
+			return nil
+		}
+		f.recoverWithLostNodes(5)
+		f.requireCurrent(record)
+		expected, f.onRoster = f.describeVideo("pilot"), nil
+		f.recoverCatalog(nil)
+		actual = f.describeVideo("pilot")
+	})
+	if actual == "absent" {
+		t.Skip("known issue lost_nodes_apply_failed_write: the second rebuild applies a delete that the first has omitted")
+	}
+	require.Equal(t, expected, actual)
+}

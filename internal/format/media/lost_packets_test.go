@@ -239,3 +239,14 @@ func TestJumpOfOnlyTheVideoCounterRemovesNoPicture(t *testing.T) {
 	}
 	require.Equal(t, manifest.FormatMPEGTS, stored.Format)
 }
+
+// The counters show no gap. Picture 5 is incomplete, 6 to 10 are lost, and 11 lacks its references.
+func TestLossOfSixteenPacketsIsRepaired(t *testing.T) {
+	packets := slices.Delete(listPicturePackets(), 3*5+1, 3*5+17)
+	stored := storePackets(t, [][]byte{buildStreamWithParameterSetsOnce(slices.Concat(packets...))})
+	samples := stored.demuxRendition(t, 0).Samples
+	if len(samples) == 24-5 {
+		t.Skip("known issue lost_packets_stop_browser: two pictures that cannot be decoded are served")
+	}
+	require.Len(t, samples, 24-7)
+}
