@@ -27,7 +27,8 @@ A second cause showed in a log of the planner: while a gateway is slow, its stre
 **Fix.** If fewer than a tenth of the last 3 s of samples had 4 waiting tasks or a wake-up delay of 5 ms, the gateway counts as at most 85% utilized. That admits 8% more viewers from about 7 s after the shortage, and their buffers prove the rest.
 A gateway at its true limit that is mistaken for idle reaches 99.6% of its capacity.
 
-**Test.** `TestLimitEndsOnceNoWorkWaits`: 100 of 100 starts were refused before, and none now. With a lasting delay of 20 ms, all are still refused. The rule has not run on processes, because the host had no idle cores.
+**Test.** `TestLimitEndsOnceNoWorkWaits`: 100 of 100 starts were refused before, and none now. With a lasting delay of 20 ms, all are still refused.
+`overload-gateway.yaml`, shortened to 3 minutes and 6 videos, passed without a stall before and after, with 133 and 70 refusals. Those runs had different, shared cores, so the difference proves nothing. The end of a shortage has not run on processes.
 
 **Rejected.** The share of CPU time that the process gets, from `schedstat`: below a quota, a process never waits, so a lasting quota would seem to have ended.
 

@@ -29,5 +29,6 @@ The fourth row's cores were saturated near its end, and 29 viewers stalled. Thre
 **Test.** `TestReplicasAreRemovedOnlyOnceAdditionsNeedTheirRoom` and `TestAdmissionLendsNothingToReplacements`.
 
 **Cost.** An overloaded cluster corrects wrongly ranked replicas only in its idle time.
+A cluster without replicas still lends: `new-cluster-overload.yaml` passed, and had 5.1 GB for each disk after 7 minutes, where an [earlier run](../replica-build-rate.md#measurements) on another seed had 4.7 after 8.
 
 **What failed.** Wrong guess: that the early removals cost the viewers. They only made the budget look empty. The limit on removals alone gained little.
