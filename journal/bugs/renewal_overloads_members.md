@@ -10,7 +10,7 @@
 
 **Fix.** A gateway waits for the sum of its polls' durations times the number of gateways, between 5 s and 5 minutes. All gateways together then run about one poll at a time. The shorter of a shard's last two polls counts, so an election changes nothing. A later renewal can only fail a proof, so no takedown depends on it.
 
-**Measurement.** One real member with 16 shards and one client process shared 3 cores. The client ran 132 gateways' takedown polls and renewals with empty caches, the controller's numbering, and writes of only the log's key. The million keys were put and deleted in batches. Each row is one run of 10 to 45 s.
+**Measurement.** One real member with 16 shards and one client process shared 3 cores. The client ran 132 gateways' takedown polls and renewals with empty caches, the controller's numbering, and writes of only the log's key. The million keys were put and deleted in batches. Each row is one run of 10 to 45 s, unless it says otherwise.
 
 | Load | Renewal | Member's cores | Writes/s | Lookup p50 | p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -22,6 +22,10 @@
 | After a million writes | None | 1.46 | 983 | 1.4 ms | 57 ms |
 | | Every 5 s | 2.67 | 50 | 742 ms | 3,752 ms |
 | | Fixed, from 45 s after the start of all gateways | 1.58 | 968 | 1.6 ms | 78 ms |
+| The same, in a second run | None | 1.58 | 894 | 8.6 ms | 149 ms |
+| | Fixed, for 6 minutes from the start of all gateways | 1.91 | 732 | 3.5 ms | 238 ms |
+
+In the first run's 45 s, nearly all gateways were waiting, so its figures are too good. The second includes their first two rounds at 5 s, and averaged one round in 73 s for each gateway. Its 64 writers wait for their answers, so slow calls lower the rate. More than a million keys were not measured.
 
 **Rejected,** by reasoning:
 
