@@ -108,3 +108,16 @@ func TestAdmissionLendsNothingToReplacements(t *testing.T) {
 	require.False(t, c.areReplicasMissing())
 	require.True(t, newMisrankedCatalog(t, 0.9).areReplicasMissing())
 }
+
+func TestIdleDisksAndLoadedCountsReplaceReplicasInOnePass(t *testing.T) {
+	for _, test := range []struct {
+		idleFraction float64
+		loadCount    int64
+	}{{0.9, 0}, {0, 1}} {
+		c := newMisrankedCatalog(t, 0.5)
+		limitedBytes := c.lackingBytes.Load()
+		c.fleet.Store(&fleetState{fleetSummary: c.fleet.Load().fleetSummary, idleFraction: test.idleFraction})
+		require.NoError(t, c.runPass(t.Context(), c.lastPass.Load().ranking, passConditions{loadCount: test.loadCount}))
+		require.Greater(t, c.lackingBytes.Load(), 2*limitedBytes, "%+v", test)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	maxPassDelay, maxUrgentPassDelay = 30 * time.Minute, 5 * time.Minute
 	// Ordinary drift gives at most settledTaskFraction of the versions a task.
 	settledTaskFraction = 0.05
+	// From minReplacingIdleFraction, or after a load of view counts, one pass makes room for all its additions.
+	minReplacingIdleFraction = 0.5
 )
 
 // passConditions are the inputs whose change calls for an early pass.
@@ -128,9 +130,13 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 	}
 	ranked.budgetBytes = o.getBudgetBytes(float64(compared.storedBytes)) // The limit is exact, unlike the sample.
 	lackingBytes := compared.used.total.bytes + compared.addedBytes - ranked.getRankedBytes()
-	if o.lackingBytes.Store(compared.limitRemovals(lackingBytes)); lackingBytes <= 0 {
+	if lackingBytes <= 0 {
 		compared.dropSavings()
 	}
+	if o.fleet.Load().idleFraction < minReplacingIdleFraction && conditions.loadCount == o.grantedLoadCount {
+		lackingBytes = compared.limitRemovals(lackingBytes)
+	}
+	o.lackingBytes.Store(lackingBytes)
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
 		// Flash writes are limited, so spare room stays unassigned while better replicas may be on their way.
 		minScore := ranked.cacheThreshold
