@@ -8,9 +8,9 @@ These are single runs on processes, with seed 11, and up to five on 5 cores. The
 
 | Scenario | Result | Open as |
 | --- | --- | --- |
-| `controller`, `crowd` | Passed, without a refusal. The crowd had had 578 to 663. | |
+| `controller`, `crowd` | Passed without a refusal, also at `2890fd77`. The crowd had had 578 to 663. | |
 | `metadata` | 26 refusals for 969 starts, and no stall | `needless_refusals` |
-| `zone` | 3 refusals for 173 starts, and no stall | `needless_refusals` |
+| `zone` | 3 refusals for 173 starts, and no stall. At `2890fd77`: 1 refusal, and 4 repairs where 5 are required. | `needless_refusals` |
 | `rolling-restart`, seeds 11 and 12, `7c11a4f9` | 92 and 123 refusals for about 215 starts. One viewer stalled. | `needless_refusals` |
 | `power-loss` | A stall ratio of 6.4% from 20 s after the restart, and 18 refusals from 60 s | `slow_recovery` |
 | `audience-leaves` | 178 refusals for 312 starts | `known8_departed_audience` |
