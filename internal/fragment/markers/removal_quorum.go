@@ -215,7 +215,11 @@ func (w *quorumWrite) writeToRanges(ctx context.Context, ranges [][]video.NodeID
 // writeToRange stores the markers on all but limit of nodes if it can, and returns how many lack them.
 func (w *quorumWrite) writeToRange(ctx context.Context, nodes []video.NodeID, limit int) (missedCount int) {
 	hedge, timeout := time.After(hedgeInterval), time.After(writeTimeout)
-	for missed, spareCount := nodes, MaxUnreadNodes; ; {
+	spareCount := MaxUnreadNodes
+	if len(w.Markers) == 0 { // A probe writes nothing, and a delay before its transaction would cause conflicts.
+		spareCount = len(w.addresses)
+	}
+	for missed := nodes; ; {
 		missed = w.selectMissedNodes(missed)
 		if len(missed) <= limit {
 			return len(missed)
