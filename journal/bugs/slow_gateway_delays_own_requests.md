@@ -17,6 +17,8 @@ The listener is suspended by a raw system call, which keeps the processor.
 | One goroutine lists the connections, and all share the shutdown | 516; 0 | 21; 10 | 10.1; 8.5 |
 | **Any goroutine also lists them** | 0; 0 | 0; 0 | 1.9; 1.8 |
 
+With the fix, `outage-slow-gateway.yaml` passed without a stall or refusal, and so did `gateway-isolation.yaml` with 48 storage nodes of 10 channels, in one run each. Its 240 nodes saturate 5 cores.
+
 **What failed.** The second row: the listing took 1 ms of CPU time, and was still preempted.
 [Refusing connections sooner](uniform_balancer_slow_gateway.md) alone changed nothing with a balancer's few connections: the p99 start was 2.0 s instead of 2.2, without a stall in either run.
 

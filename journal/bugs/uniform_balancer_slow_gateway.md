@@ -39,3 +39,4 @@ Two options were not tried. HAProxy answers 502 by default if a request's connec
 ## What remains
 
 The starts of the first 2 s take up to 2.5 s, so the script misses its p99 with one slow gateway too. That recurs whenever an ejected gateway returns: up to 8 s in the overload. If over a quarter of the gateways is slow, full or down, none refuses connections.
+With two slow gateways of four, the script's default, 115 of 166 starts were late or refused, and 84 of 2,900 viewers stalled, for 0.56% of all playing time.
