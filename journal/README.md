@@ -170,6 +170,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [model-test](model-test.md): A model-based test of recovery, and what it found.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
 - [checking-the-final-code](checking-the-final-code.md): Faults aimed at delegated reads, passed load and old catalog disks, and the final runs.
+- [reviewing-changed-tests](reviewing-changed-tests.md): Whether the edited tests are as strict as before.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
 - [hard-disk-results](hard-disk-results.md): What the runs on emulated disks, capped disks and 1,800 servers found.
 - [library-results](library-results.md): Every trial behind the capacities of the library scenarios.
