@@ -66,11 +66,11 @@ func (f *Forwarder) detectExcessLoad(sample loadSample) bool {
 	return hasExcess
 }
 
-// havePeersSpareTime counts a peer without a current report as slow.
+// havePeersSpareTime counts a peer as slow if it has no current report, or the balancer does not use it.
 func (f *Forwarder) havePeersSpareTime(ownDelay time.Duration) bool {
 	peers, slowCount := *f.peers.Load(), 1
 	for _, candidate := range peers {
-		if report, isCurrent := candidate.getLoad(); !isCurrent || report.isFull || report.delay >= min(overloadDelay, ownDelay/offloadFactor) {
+		if report, isCurrent := candidate.getLoad(); !isCurrent || !report.hasViewers || report.isFull || report.delay >= min(overloadDelay, ownDelay/offloadFactor) {
 			slowCount++
 		}
 	}

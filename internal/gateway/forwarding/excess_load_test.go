@@ -93,3 +93,14 @@ func TestOnsetOfASharedOverloadMakesNoGatewayRefuseConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayRefusesNoConnectionForAPeerOutsideTheBalancer(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	gateways, _ := startGateways(t, 2)
+	gateways[1].runWithDelay(time.Minute, 0, 0, withoutAffinity)
+	exchangeReports(gateways)
+	require.True(t, gateways[0].detectExcessAfter(time.Minute, delay, withoutAffinity))
+	gateways[1].runWithDelay(5*time.Second, 0, 0, traffic{requestRate: 1000, exchangeRate: 1000, isOutsideBalancer: true})
+	exchangeReports(gateways)
+	require.False(t, gateways[0].detectExcessAfter(0, delay, withoutAffinity))
+}

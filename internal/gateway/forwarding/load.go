@@ -23,6 +23,8 @@ const (
 	// Behind a balancer without affinity, over maxAffinityShare of a gateway's requests are forwarded, by it or to it.
 	// Fewer than maxAffinityRate a second cause no shortage of CPU time.
 	maxAffinityShare, maxAffinityRate = 1.0 / 3, 100
+	// A gateway with fewer than minViewerRequestRate requests of viewers a second counts as outside the balancer.
+	minViewerRequestRate = 10
 
 	// From minOffloadDelay, and offloadFactor times the median peer's delay, running streams move to their successors.
 	// At fullOffloadDelay all have moved after a second. Each move reads a manifest, so they return slowly.
@@ -43,19 +45,22 @@ type loadReport struct {
 	minRank uint8
 	// isFull means that the gateway is overloaded, or that its own admission limit allows no start.
 	isFull bool
+	// hasViewers means that the balancer sends requests to the gateway. v0.8.0 omits it.
+	hasViewers bool
 }
 
 func (r loadReport) format() string {
-	return fmt.Sprintf("%d %d %t", r.delay.Microseconds(), r.minRank, r.isFull)
+	return fmt.Sprintf("%d %d %t %t", r.delay.Microseconds(), r.minRank, r.isFull, r.hasViewers)
 }
 
 // parseLoadReport ignores further fields, which a later release may add.
 func parseLoadReport(text string) (_ loadReport, isValid bool) {
 	delayText, text, _ := strings.Cut(text, " ")
 	rankText, text, _ := strings.Cut(text, " ")
+	fullText, text, _ := strings.Cut(text, " ")
 	microseconds, delayErr := strconv.ParseUint(delayText, 10, 32)
 	rank, rankErr := strconv.ParseUint(rankText, 10, 8)
-	return loadReport{time.Duration(microseconds) * time.Microsecond, uint8(rank), strings.HasPrefix(text, "true")}, delayErr == nil && rankErr == nil
+	return loadReport{time.Duration(microseconds) * time.Microsecond, uint8(rank), fullText == "true", strings.HasPrefix(text, "true")}, delayErr == nil && rankErr == nil
 }
 
 // ownLoad is an immutable result of loadMonitor.
@@ -72,9 +77,10 @@ type ownLoad struct {
 type loadMonitor struct {
 	// requestCount counts the requests of viewers and of peers, and exchangeCount those forwarded in either direction.
 	requestCount, exchangeCount atomic.Int64
+	viewerRequestCount          atomic.Int64
 	current                     atomic.Pointer[ownLoad]
 
-	delaySeconds, requestRate, exchangeRate, offloadedShare float64
+	delaySeconds, requestRate, viewerRequestRate, exchangeRate, offloadedShare float64
 }
 
 // loadSample is one sleep, which lasted elapsed and ended late by delay.
@@ -88,6 +94,7 @@ func (m *loadMonitor) addSample(sample loadSample, getPeerDelay func() time.Dura
 	weight := -math.Expm1(-seconds / rateTimeConstant.Seconds())
 	m.requestRate += weight * (float64(m.requestCount.Swap(0))/seconds - m.requestRate)
 	m.exchangeRate += weight * (float64(m.exchangeCount.Swap(0))/seconds - m.exchangeRate)
+	m.viewerRequestRate += -math.Expm1(-seconds/delayTimeConstant.Seconds()) * (float64(m.viewerRequestCount.Swap(0))/seconds - m.viewerRequestRate)
 	// A single pause moves nothing, because the mean before it is low, and so are the samples after it.
 	lastingDelay := min(sample.delay, time.Duration(m.delaySeconds*float64(time.Second)))
 	m.delaySeconds += -math.Expm1(-seconds/delayTimeConstant.Seconds()) * (min(sample.delay, time.Second).Seconds() - m.delaySeconds)
@@ -103,6 +110,7 @@ func (m *loadMonitor) addSample(sample loadSample, getPeerDelay func() time.Dura
 		own.overloadTime = max(own.overloadTime-sample.elapsed/2, 0)
 	}
 	own.minRank, own.isFull = uint8(math.Round(m.offloadedShare*math.MaxUint8)), sample.isFull || own.overloadTime >= minOverloadTime
+	own.hasViewers = m.viewerRequestRate >= minViewerRequestRate
 	own.header = []string{own.format()}
 	m.current.Store(own)
 }

@@ -15,15 +15,22 @@ import (
 )
 
 // traffic is a gateway's requests per second.
-type traffic struct{ requestRate, exchangeRate int64 }
+type traffic struct {
+	requestRate, exchangeRate int64
+	// isOutsideBalancer means that all requests are those of peers.
+	isOutsideBalancer bool
+}
 
-var withoutAffinity, withAffinity = traffic{1000, 1000}, traffic{1000, 100}
+var withoutAffinity, withAffinity = traffic{requestRate: 1000, exchangeRate: 1000}, traffic{requestRate: 1000, exchangeRate: 100}
 
 // runWithDelay adds the samples of a gateway whose wake-ups are late by delay, beside peers with peerDelay.
 func (g *testGateway) runWithDelay(duration, delay, peerDelay time.Duration, rates traffic) {
 	elapsed := meanSampleInterval + delay
 	for range max(duration/elapsed, 1) {
 		g.load.requestCount.Add(rates.requestRate * int64(elapsed) / int64(time.Second))
+		if !rates.isOutsideBalancer {
+			g.load.viewerRequestCount.Add(rates.requestRate * int64(elapsed) / int64(time.Second))
+		}
 		g.load.exchangeCount.Add(rates.exchangeRate * int64(elapsed) / int64(time.Second))
 		g.load.addSample(loadSample{elapsed: elapsed, delay: delay}, func() time.Duration { return peerDelay })
 	}
@@ -54,7 +61,7 @@ func TestOnlyALastingDelayAboveThePeersMovesStreams(t *testing.T) {
 		"busy":                 {time.Minute, 20 * time.Millisecond, time.Millisecond, withoutAffinity, 0},
 		"paused once":          {0, 10 * time.Second, time.Millisecond, withoutAffinity, 0},
 		"as slow as its peers": {time.Minute, 300 * time.Millisecond, 100 * time.Millisecond, withoutAffinity, 0},
-		"without exchanges":    {time.Minute, 300 * time.Millisecond, time.Millisecond, traffic{1000, 0}, 0},
+		"without exchanges":    {time.Minute, 300 * time.Millisecond, time.Millisecond, traffic{requestRate: 1000, exchangeRate: 0}, 0},
 	} {
 		gateway := startGateway(t, "0")
 		gateway.runWithDelay(10*time.Second, 0, 0, test.rates)
@@ -114,7 +121,7 @@ func TestReportsPassInBothDirectionsAndNeverReachAViewer(t *testing.T) {
 }
 
 func TestLoadReportFormat(t *testing.T) {
-	expected := loadReport{delay: 1500 * time.Microsecond, minRank: math.MaxUint8, isFull: true}
+	expected := loadReport{delay: 1500 * time.Microsecond, minRank: math.MaxUint8, isFull: true, hasViewers: true}
 	parsed, isValid := parseLoadReport(expected.format() + " later-field")
 	require.True(t, isValid)
 	require.Equal(t, expected, parsed)

@@ -67,6 +67,7 @@ func getStarterID(streamID uint64) gatewayID {
 // RouteRequest is for a request from a viewer. isRemote is false if this gateway has started the stream, or is its successor.
 func (f *Forwarder) RouteRequest(streamID uint64) (_ Route, isRemote bool) {
 	f.load.requestCount.Add(1)
+	f.load.viewerRequestCount.Add(1)
 	owner := f.findOwner(streamID)
 	if owner == nil {
 		f.runs.Invalidate(streamID)
