@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
@@ -152,5 +153,23 @@ func TestFormerPrimaryStopsServingWhatItsSuccessorHasDeleted(t *testing.T) {
 		if site := s.primary.getSite(t); site.Role == api.RolePrimary && s.readPermissions(s.primary, s.ids[0])["v0"] {
 			t.Skip("known issue former_primary_misses_takedowns: it serves the video, and has no lease that could end")
 		}
+	})
+}
+
+func TestPurgeOfExpiredVersionsLogsEachVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, upload, expire, upload, expire")
+		_, err := s.primary.catalog.PurgeRetainedVersions(t.Context(), s.ids[0], nil, video.Precondition{})
+		require.NoError(t, err)
+		page, err := s.primary.catalog.ListChanges(t.Context(), "", changelog.Filter{Operations: []videostate.Operation{videostate.OperationPurge}}, 10)
+		require.NoError(t, err)
+		var versions []video.Version
+		for _, change := range page.Changes {
+			versions = append(versions, change.Version)
+		}
+		uploads := s.uploads[s.ids[0]]
+		require.ElementsMatch(t, []video.Version{uploads[0].Version, uploads[1].Version}, versions)
 	})
 }

@@ -144,10 +144,9 @@ func (c *Catalog) prepareExpiredPurge(ctx context.Context, id string, publicVers
 		next.conditions = append(next.conditions, kv.HasRevision(schema.FormatVersionKey(schema.DeletionPrefix, reference), stored.removalRevisions[version]))
 		next.operations = append(next.operations, putRemovedVersion(reference, order))
 		next.markers.Markers = append(next.markers.Markers, videostate.NewRemovalMarker(reference, order))
-	}
-	next.changes = []videostate.Change{videostate.NewChange(id, videostate.OperationPurge, nil, getActor(ctx), c.Now())}
-	if publicVersion != nil {
-		next.changes[0].Version = *publicVersion
+		entry := videostate.NewChange(id, videostate.OperationPurge, nil, getActor(ctx), c.Now())
+		entry.Version = *cmp.Or(publicVersion, &version)
+		next.changes = append(next.changes, entry)
 	}
 	return next, nil
 }
