@@ -43,7 +43,10 @@ func NewPool(ctx context.Context) *Pool { return newPool(ctx, GetUsage) }
 
 func newPool(ctx context.Context, getUsage func() Usage) *Pool {
 	pool := NewFixedPool(0)
-	go wait.Repeat(ctx, SampleInterval, func() { pool.updateMaxCount(getUsage) })
+	go wait.Repeat(ctx, SampleInterval, func() {
+		pool.updateMaxCount(getUsage)
+		pool.closeExcessConnections(0) // Without a free descriptor, Accept would return no connection to do that.
+	})
 	return pool
 }
 
@@ -80,7 +83,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		connection, err = l.Listener.Accept()
 	}
 	for _, pool := range l.pools {
-		for err == nil && !pool.closeExcessConnections() && wait.Sleep(l.ctx, retryInterval) {
+		for err == nil && !pool.closeExcessConnections(1) && wait.Sleep(l.ctx, retryInterval) {
 		}
 	}
 	return connection, err
@@ -120,10 +123,10 @@ func (p *Pool) recordState(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// closeExcessConnections reports whether another connection fits.
-func (p *Pool) closeExcessConnections() bool {
+// closeExcessConnections reports whether newCount more connections fit.
+func (p *Pool) closeExcessConnections(newCount int) bool {
 	for {
-		excess, hasRoom := p.takeExcessConnection()
+		excess, hasRoom := p.takeExcessConnection(newCount)
 		if excess == nil {
 			return hasRoom
 		} else if encrypted, isTLS := excess.(*tls.Conn); isTLS {
@@ -133,10 +136,10 @@ func (p *Pool) closeExcessConnections() bool {
 	}
 }
 
-func (p *Pool) takeExcessConnection() (excess net.Conn, hasRoom bool) {
+func (p *Pool) takeExcessConnection(newCount int) (excess net.Conn, hasRoom bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	oldest, hasRoom := p.idle.Front(), len(p.connections) < p.maxCount
+	oldest, hasRoom := p.idle.Front(), len(p.connections)+newCount <= p.maxCount
 	if !hasRoom && oldest != nil && time.Since(oldest.Value.(idleConnection).since) >= minIdleDuration {
 		excess = p.idle.Remove(oldest).(idleConnection).Conn
 		delete(p.connections, excess)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"syscall"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -138,5 +139,29 @@ func TestAcceptOutlastsALackOfDescriptors(t *testing.T) {
 		listener.dial()
 		_, err := LimitConnections(t.Context(), listener, NewFixedPool(1)).Accept()
 		require.NoError(t, err)
+	})
+}
+
+func TestIdleConnectionsYieldToOtherDescriptorsWithoutANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var openCount atomic.Int64
+		pool := newPool(t.Context(), func() Usage { return Usage{OpenCount: int(openCount.Load()), Limit: 100} })
+		synctest.Wait()
+		for range 80 {
+			_, server := net.Pipe()
+			pool.recordState(server, http.StateNew)
+		}
+		countConnections := func() int {
+			synctest.Wait()
+			pool.mutex.Lock()
+			defer pool.mutex.Unlock()
+			return len(pool.connections)
+		}
+		openCount.Store(90)
+		time.Sleep(2 * SampleInterval)
+		require.Equal(t, 80, countConnections())
+		openCount.Store(97)
+		time.Sleep(SampleInterval)
+		require.Equal(t, 73, countConnections())
 	})
 }
