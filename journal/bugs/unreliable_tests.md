@@ -100,3 +100,7 @@ That build also refuted the first fix, which filtered by path alone: the probe m
 | `TestLocalCluster` | One upload got 503 after 10 s, during a member's pause, another's power loss and a CPU shortage | Unknown | None |
 
 **Open.** 25 pauses and power losses of members in one run of `TestLocalCluster`, on 3 saturated cores, did not reproduce the last one. No write to the catalog took over 2.5 s unless its gateway was paused or cut off.
+
+## A reserved port was in use
+
+`TestPartitions` failed once, because the first port of its block had a listener. Probably a process of the block's previous test was still exiting; that was not confirmed. `ReservePorts` now skips a block with any listener.

@@ -155,13 +155,28 @@ func ReservePorts(t testing.TB) int {
 	t.Helper()
 	for block := range portBlockCount {
 		port := firstPort + block*portsPerBlock
-		if lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
-			t.Cleanup(func() { lock.Close() })
+		lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { lock.Close() })
+		if !hasListener(port+1, port+portsPerBlock) { // A process of an earlier test may still be exiting.
 			return port + 1
 		}
 	}
 	t.Fatalf("all %d port blocks from port %d are in use", portBlockCount, firstPort)
 	return 0
+}
+
+// hasListener connects instead of binding, because a concurrent fork would keep a bound port until its exec.
+func hasListener(startPort, endPort int) bool {
+	for port := startPort; port < endPort; port++ {
+		if connection, err := net.DialTimeout("tcp", fmt.Sprintf("127.0.0.1:%d", port), time.Second); err == nil {
+			connection.Close()
+			return true
+		}
+	}
+	return false
 }
 
 // RequireProgram returns the path of an external program. Where it is missing the test is
