@@ -176,7 +176,9 @@ func (h *harness) testGapsInAnUncommittedEncoding(t *testing.T) {
 			}
 			arrived := maps.Clone(objects)
 			delete(arrived, prefix+gap)
-			h.encodeObjects(t, arrived)
+			for _, key := range slices.Sorted(maps.Keys(arrived)) { // The check depends on the order of arrival.
+				require.Equal(t, http.StatusOK, readStatus(t, h.sendPut(t, key, arrived[key], ffmpegHeaders)))
+			}
 		}
 		if test.secondGap != "" {
 			h.requireCommitResult(t, prefix, http.StatusConflict, prefix+test.secondGap)
