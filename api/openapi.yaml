@@ -441,7 +441,7 @@ paths:
     post:
       operationId: hideFiles
       summary: Add the patterns to the video's list of hidden files
-      description: If a pattern matches no file, nothing is hidden and the status is 422. A full list gives 409.
+      description: If a pattern matches no file, nothing is hidden and the status is 422. Repeat the request without the patterns in unmatched. A full list gives 409.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IdempotencyChallenge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
@@ -1063,7 +1063,7 @@ paths:
       security: []
       responses:
         "200": {description: The gateway serves.}
-        "503": {description: "The gateway is starting, connecting to the storage nodes, or stopping."}
+        "503": {description: "The gateway is starting or stopping, or unlike most others it lacks storage nodes, metadata, signing keys, its spool disk or CPU time."}
   /metrics:
     get:
       operationId: getMetrics
@@ -1116,7 +1116,7 @@ components:
       description: >-
         400 invalid, unknown or repeated parameter or field, 401 missing or wrong token, 403 missing scope, invalid or expired path, hidden file or injection not allowed,
         404 not found, 408 stalled upload, 409 wrong state, 410 expired cursor, 412 precondition failed, 413 too large, 415 unsupported format,
-        416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
+        416 range beyond the end, 421 start for another gateway, 422 invalid or empty file, 425 slow response to Prefer: wait, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
