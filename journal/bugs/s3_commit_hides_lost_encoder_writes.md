@@ -27,8 +27,22 @@ Three encodings by ffmpeg 5.1 of different lengths over one prefix still committ
 **Why the rest has no fix.** If no write of a rendition arrives, the cluster has received exactly the requests of a client that did not encode that rendition again. A repeated commit must succeed, and so must a ladder with one new rendition.
 A commit without changes could fail while a gateway is down. That was not built: a client repeats `_COMMIT` above all when its gateway has died, and would get 503 for a complete commit until that returns. It would not cover a proxy either.
 
-## Arrivals out of order
+## Writes that overtake each other
 
-**Open.** `OverAnUncommittedEncoding` failed once in CI: the commit succeeded although the second encoding lacked its first segment. By reading, the check compares times of arrival,
-and the test sent each request on a new connection without waiting, so a busy gateway may have read them out of order. ffmpeg sends them in the same way.
-The test now waits for each response, which is weaker: it covers only arrivals in order. No test shows the remainder reliably, and no fix was tried.
+**Found by** `OverAnUncommittedEncoding`, which failed once in CI: the commit succeeded although the second encoding lacked its first segment.
+
+**Wrong guess.** The gateway had stamped the arrivals out of order, so `456c904e` made the test wait for each response. But the listener already orders requests by their connections, and a log of a failure showed every time in order.
+
+**Causes.** 12 clients sent two encodings each without waiting, the second with a gap. 1 of 144 commits succeeded, and 35 of 144 if the gateway was paused for 1.2 s while it read the requests.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A PUT that a later one of its key overtakes is never stored, so the later one did not know that it had overwritten other content. This was the failure without a pause. | The skipped write logs its ETag and time of arrival. | `TestEncoders/WritesThatNeverArrive/OverSegmentsInProgress` |
+| A connection lost its position after 1 s, also if its request had arrived and the gateway was paused, or if it was itself waiting for an idle connection. | The second counts only polls that find the connection waiting for input. Any other delay is limited to 10 s. | `TestWriteWaitsForTheFirstRequestOfEveryEarlierConnection` |
+| By reading: each arrival was converted to the cluster's time on its own, and that clock is adjusted every 10 s. | Arrivals are converted in order, and their times increase. | `TestClusterTimesKeepTheOrderOfArrivals` |
+
+The first two tests failed without their fixes. With all three, none of the 288 commits succeeded, and `OverAnUncommittedEncoding` again sends without waiting.
+
+**Rejected.** Taking every overtaken write for other content would refuse an encoding in which ffmpeg has retried a segment. Making the later PUT wait would hold it for the 60 s of a stalled body.
+
+**Cost.** One more operation in the log for an overtaken segment, which v0.8.0 ignores.

@@ -162,6 +162,36 @@ func (h *harness) testWritesThatNeverArrive(t *testing.T) {
 	h.requireCommitResult(t, "vod/ladder/", http.StatusConflict, "vod/ladder/r/index.m3u8")
 
 	t.Run("OverAnUncommittedEncoding", h.testGapsInAnUncommittedEncoding)
+	t.Run("OverSegmentsInProgress", h.testGapOverSegmentsInProgress)
+}
+
+// testGapOverSegmentsInProgress completes two segments only after their replacements, so that the gateway never stores them.
+// Equal content is a retry, and no second encoding.
+func (h *harness) testGapOverSegmentsInProgress(t *testing.T) {
+	for suffix, expectedStatus := range map[string]int{"next": http.StatusConflict, "": http.StatusOK} {
+		prefix := "vod/in-progress" + suffix + "/"
+		objects := buildPackage(prefix, 3)
+		for _, name := range []string{"master.m3u8", "r/0.ts"} {
+			require.Equal(t, http.StatusOK, readStatus(t, h.sendPut(t, prefix+name, objects[prefix+name], ffmpegHeaders)))
+		}
+		delayed := map[string]net.Conn{}
+		for _, key := range []string{prefix + "r/1.ts", prefix + "r/2.ts"} {
+			connection, err := net.Dial("tcp", h.getS3Address())
+			require.NoError(t, err)
+			defer connection.Close()
+			_, err = fmt.Fprintf(connection, "PUT /media/%s HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n%s\r\n%x\r\n%s\r\n", key, h.Token, ffmpegHeaders, len(objects[key]), objects[key])
+			require.NoError(t, err)
+			delayed[key], objects[key] = connection, append(objects[key], suffix...)
+		}
+		for _, name := range []string{"r/1.ts", "r/2.ts", "r/index.m3u8"} {
+			require.Equal(t, http.StatusOK, readStatus(t, h.sendPut(t, prefix+name, objects[prefix+name], ffmpegHeaders)))
+		}
+		for _, connection := range delayed {
+			_, err := fmt.Fprint(connection, "0\r\n\r\n")
+			require.NoError(t, err)
+		}
+		h.requireCommitResult(t, prefix, expectedStatus, "")
+	}
 }
 
 func (h *harness) testGapsInAnUncommittedEncoding(t *testing.T) {
@@ -176,9 +206,7 @@ func (h *harness) testGapsInAnUncommittedEncoding(t *testing.T) {
 			}
 			arrived := maps.Clone(objects)
 			delete(arrived, prefix+gap)
-			for _, key := range slices.Sorted(maps.Keys(arrived)) { // The check depends on the order of arrival.
-				require.Equal(t, http.StatusOK, readStatus(t, h.sendPut(t, key, arrived[key], ffmpegHeaders)))
-			}
+			h.encodeObjects(t, arrived)
 		}
 		if test.secondGap != "" {
 			h.requireCommitResult(t, prefix, http.StatusConflict, prefix+test.secondGap)

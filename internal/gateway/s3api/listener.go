@@ -15,6 +15,9 @@ const (
 	idleTimeout = time.Minute
 	// firstRequestTimeout is how long a connection without a request delays the writes of later ones.
 	firstRequestTimeout = time.Second
+	// maxRegistrationDelay limits that delay for a request that the gateway is slow to read or parse.
+	maxRegistrationDelay     = 10 * time.Second
+	registrationPollInterval = 100 * time.Millisecond
 )
 
 // listener adds the timeouts that versitygw does not configure, and the order of connections. ffmpeg opens one for
@@ -46,15 +49,29 @@ func (l *listener) Accept() (net.Conn, error) {
 	previous, hasRequest, isRegistered := l.lastRegistered, make(chan struct{}), make(chan struct{})
 	l.lastRegistered = isRegistered
 	l.acceptedCount++
+	added := &connection{Conn: accepted, listener: l, index: l.acceptedCount, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}
 	go func() {
 		defer close(isRegistered)
-		select {
-		case <-hasRequest:
-		case <-time.After(firstRequestTimeout):
-		}
+		added.waitForRequest(hasRequest)
 		waitUnlessNil(previous)
 	}()
-	return &connection{Conn: accepted, listener: l, index: l.acceptedCount, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}, nil
+	return added, nil
+}
+
+// waitForRequest counts polls instead of the elapsed time, so that a pause of the process expires no connection whose request has arrived.
+func (c *connection) waitForRequest(hasRequest <-chan struct{}) {
+	for delay, readDuration := time.Duration(0), time.Duration(0); delay < maxRegistrationDelay && readDuration < firstRequestTimeout; delay += registrationPollInterval {
+		select {
+		case <-hasRequest:
+			return
+		case <-time.After(registrationPollInterval):
+		}
+		c.mutex.Lock()
+		if !c.readingSince.IsZero() {
+			readDuration += registrationPollInterval
+		}
+		c.mutex.Unlock()
+	}
 }
 
 func waitUnlessNil(isDone <-chan struct{}) {

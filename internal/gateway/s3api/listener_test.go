@@ -17,7 +17,16 @@ func (pipeListener) Accept() (net.Conn, error) {
 }
 
 func TestWriteWaitsForTheFirstRequestOfEveryEarlierConnection(t *testing.T) {
-	for _, delay := range []time.Duration{time.Millisecond, time.Hour} {
+	for _, test := range []struct {
+		isReading            bool
+		delay, expectedDelay time.Duration
+	}{
+		{true, time.Millisecond, time.Millisecond},
+		{true, time.Hour, firstRequestTimeout},
+		// The request has arrived, and a busy gateway has yet to read or parse it.
+		{false, 3 * time.Second, 3 * time.Second},
+		{false, time.Hour, 10 * time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			ordered, startedAt := &listener{Listener: pipeListener{}}, time.Now()
 			var connections []*connection
@@ -26,10 +35,14 @@ func TestWriteWaitsForTheFirstRequestOfEveryEarlierConnection(t *testing.T) {
 				require.NoError(t, err)
 				connections = append(connections, findConnection(accepted))
 			}
-			defer time.AfterFunc(delay, connections[0].register).Stop()
+			defer connections[0].Close()
+			if test.isReading {
+				go func() { _, _ = connections[0].Read(make([]byte, 1)) }()
+			}
+			defer time.AfterFunc(test.delay, connections[0].register).Stop()
 			connections[1].register()
 			waitUnlessNil(connections[2].previous)
-			require.Equal(t, min(delay, firstRequestTimeout), time.Since(startedAt))
+			require.Equal(t, test.expectedDelay, time.Since(startedAt))
 			require.NoError(t, connections[2].Close())
 		})
 	}

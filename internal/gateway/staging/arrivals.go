@@ -13,14 +13,21 @@ import (
 type arrivals struct {
 	mutex   sync.Mutex
 	pending []*arrival
+	// lastClusterTime is the highest clusterTime, unless the clock has stepped back by maxClockError.
+	lastClusterTime position
 }
+
+// maxClockError is the accuracy of the cluster's time.
+const maxClockError = time.Second
 
 type arrival struct {
 	path      string // bucket/key
 	startedAt time.Time
-	successor *arrival // a later PUT of the key that has been queued first
-	isDone    chan struct{}
-	err       error
+	// clusterTime is startedAt by the cluster's clock, or 0 before getClusterTime.
+	clusterTime position
+	successor   *arrival // a later PUT of the key that has been queued first
+	isDone      chan struct{}
+	err         error
 }
 
 func (a *arrivals) add(bucket, key string) *arrival {
@@ -38,13 +45,33 @@ func (a *arrivals) remove(ended *arrival, err error) {
 	close(ended.isDone)
 }
 
-// enqueueInOrder calls enqueue, unless a later PUT of the key has done so. The write then counts as overwritten by that one.
-func (a *arrivals) enqueueInOrder(own *arrival, enqueue func() <-chan error) error {
+// getClusterTime increases in the order of the arrivals, although the cluster's clock is adjusted between the calls of convert.
+func (a *arrivals) getClusterTime(own *arrival, convert func(time.Time) position) position {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, next := range a.pending[:slices.Index(a.pending, own)+1] {
+		if next.clusterTime != 0 {
+			continue
+		}
+		next.clusterTime = convert(next.startedAt)
+		if a.lastClusterTime-next.clusterTime < position(maxClockError) {
+			next.clusterTime = max(next.clusterTime, a.lastClusterTime+1)
+		}
+		a.lastClusterTime = next.clusterTime
+	}
+	return own.clusterTime
+}
+
+// enqueueInOrder calls enqueue, unless a later PUT of the key has done so. The write then counts as overwritten by that one,
+// and calls recordSkip once that is durable.
+func (a *arrivals) enqueueInOrder(own *arrival, enqueue func() <-chan error, recordSkip func() error) error {
 	a.mutex.Lock()
 	if successor := own.successor; successor != nil {
 		a.mutex.Unlock()
-		<-successor.isDone
-		return successor.err
+		if <-successor.isDone; successor.err != nil {
+			return successor.err
+		}
+		return recordSkip()
 	}
 	for _, earlier := range a.pending[:slices.Index(a.pending, own)] {
 		if earlier.path == own.path {

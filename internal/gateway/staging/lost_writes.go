@@ -2,6 +2,7 @@ package staging
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -96,6 +97,23 @@ func (o *Object) recordOverwrite(previous *Object) {
 		return
 	} else if o.OverwrittenAt = previous.OverwrittenAt; o.ETag != previous.ETag {
 		o.OverwrittenAt = previous.ArrivedAt
+	}
+}
+
+// logSkippedWrite tells checkStagedEncodings of a segment that was overwritten before it could be stored.
+func (s *Store) logSkippedWrite(ctx context.Context, d directory, skipped *Object) error {
+	if skipped.ArrivedAt == 0 || skipped.isPlaylist() {
+		return nil
+	}
+	return s.appendToLog(ctx, d, nil, operation{Kind: recordSkippedWrite, Object: &Object{Key: skipped.Key, ETag: skipped.ETag, ArrivedAt: skipped.ArrivedAt}})
+}
+
+// recordSkippedWrite has the effect that skipped would have had on its successor.
+func (s *state) recordSkippedWrite(skipped *Object) {
+	if staged := s.Staged[skipped.Key]; staged != nil && staged.ArrivedAt > skipped.ArrivedAt && staged.ETag != skipped.ETag {
+		edited := *staged // Clones of the state share it.
+		edited.OverwrittenAt = max(staged.OverwrittenAt, skipped.ArrivedAt)
+		s.Staged[skipped.Key] = &edited
 	}
 }
 

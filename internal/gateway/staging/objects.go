@@ -58,7 +58,7 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 func (s *Store) newObject(own *arrival, key string, isFromFFmpeg bool, headers map[string]string, received *body) *Object {
 	object := &Object{Key: key, Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: headers}
 	if isFromFFmpeg {
-		object.ArrivedAt = s.convertToClusterTime(own.startedAt)
+		object.ArrivedAt = s.arrivals.getClusterTime(own, s.convertToClusterTime)
 	}
 	return object
 }
@@ -79,7 +79,8 @@ func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, obje
 		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, checkView) })
 	}
 	write := &queuedWrite{ctx: ctx, operations: []operation{{Kind: putObject, Object: object}}, body: received}
-	return s.arrivals.enqueueInOrder(own, func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) })
+	enqueue := func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) }
+	return s.arrivals.enqueueInOrder(own, enqueue, func() error { return s.logSkippedWrite(ctx, d, object) })
 }
 
 // locateWrite checks the bucket's rules and quota. It reads the bucket if that is nil.

@@ -152,6 +152,8 @@ const (
 	archiveSnapshot
 	recordLostWrite
 	recordDeletion
+	// recordSkippedWrite is for a write of ffmpeg that a later one of its key has overtaken.
+	recordSkippedWrite
 )
 
 type operation struct {
@@ -258,6 +260,8 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 		s.recordLostWrite(object)
 	case recordDeletion:
 		s.recordDeletion(object)
+	case recordSkippedWrite:
+		s.recordSkippedWrite(object)
 	case storeCheckpoint:
 	}
 }

@@ -1,0 +1,20 @@
+package staging
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClusterTimesKeepTheOrderOfArrivals(t *testing.T) {
+	var ordered arrivals
+	getClusterTime := func(own *arrival, offset time.Duration) position {
+		return ordered.getClusterTime(own, func(time.Time) position { return position(time.Hour + offset) })
+	}
+	first, second, third, fourth := ordered.add("media", "0.ts"), ordered.add("media", "1.ts"), ordered.add("media", "2.ts"), ordered.add("media", "3.ts")
+	secondTime := getClusterTime(second, 0)
+	require.Less(t, getClusterTime(first, time.Millisecond), secondTime)
+	require.Greater(t, getClusterTime(third, -time.Millisecond), secondTime)
+	require.Equal(t, position(59*time.Minute), getClusterTime(fourth, -time.Minute), "a corrected clock applies at once")
+}
