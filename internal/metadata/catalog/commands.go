@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -182,6 +183,16 @@ func (s *storedState) areUnchanged() []clientv3.Cmp {
 	return []clientv3.Cmp{kv.HasRevision(schema.CurrentPrefix+s.ID, s.currentRevision), kv.HasRevision(schema.DeletionPrefix+s.ID, s.deletionRevision)}
 }
 
+// hasSameLastTrashEntry returns the condition on the record whose availability a new video inherits. Its erasure satisfies areUnchanged.
+func (s *storedState) hasSameLastTrashEntry(now time.Time) []clientv3.Cmp {
+	entries := s.ListTrashEntries(now)
+	if len(entries) == 0 {
+		return nil
+	}
+	stored := s.records[entries[0].Version]
+	return []clientv3.Cmp{kv.HasRevision(string(stored.Key), stored.ModRevision)}
+}
+
 // notFoundError makes a videostate.ErrNotFound a kv.ErrNotFound.
 type notFoundError struct{ error }
 
@@ -217,6 +228,9 @@ func (s *storedState) prepareCommand(command videostate.Command) (transition, er
 	_, isRemoval := command.Action.(videostate.Remove)
 	if !isRemoval { // The batches of a purge must not conflict with uploads.
 		prepared.conditions = s.areUnchanged()
+	}
+	if s.Current == nil && next.Current != nil {
+		prepared.conditions = append(prepared.conditions, s.hasSameLastTrashEntry(command.Now)...)
 	}
 	for _, removal := range events.Removals {
 		stored, err := s.decodeVersion(removal.Version)

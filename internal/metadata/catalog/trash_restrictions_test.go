@@ -112,6 +112,28 @@ func TestNewVideoInheritsTheAvailabilityOnlyFromTheTrash(t *testing.T) {
 	})
 }
 
+func TestUploadInheritsNothingFromATrashThatIsErasedBeforeItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memoryetcd.Start(t, 1)
+		v, eraser := trashedVideo{t, store.Connect()}, store.Connect()
+		v.SetTrashRetention(time.Hour)
+		v.uploadVersion()
+		require.NoError(v, v.editAvailability(func(availability *video.Availability) { availability.Until = time.Now().UTC() }))
+		v.deleteAs("script")
+		record := catalogtest.NewRecord("pilot", 1)
+		require.NoError(t, v.BeginUpload(t.Context(), record.Reference(), record.Homes[:]))
+		v.InterceptNextWrite(kv.ErrUnavailable, func(send func() bool) {
+			_, err := eraser.EraseTrash(t.Context(), "pilot")
+			require.NoError(t, err)
+			send()
+		})
+		require.NoError(t, catalogtest.CommitIntent(t.Context(), v.Catalog, record, time.Hour))
+		current, err := v.GetVideo(t.Context(), "pilot")
+		require.NoError(t, err)
+		require.Zero(t, current.Availability)
+	})
+}
+
 func TestHideSucceedsDespiteAnUploadInEachPass(t *testing.T) {
 	runWithTrash(t, func(v trashedVideo) {
 		last := v.uploadVersion()
