@@ -21,6 +21,8 @@ type Change struct {
 // ChangeList is one page of the change log, in commit order for each ID.
 type ChangeList struct {
 	Changes []Change `json:"changes"`
+	// PurgesAfterExpiry has the purges of versions that had expired, and of which only a copy elsewhere is left. Changes removes each version once.
+	PurgesAfterExpiry []Change `json:"purges_after_expiry,omitempty"`
 	// Cursor continues after this page.
 	Cursor string `json:"cursor"`
 	// HasMore is false if the page has reached the end of the log. With a filter, a page may be empty before that.

@@ -1203,6 +1203,7 @@ components:
       required: [changes, cursor, has_more]
       properties:
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        purges_after_expiry: {type: array, description: "The purges of versions that had expired. They count toward limit.", items: {$ref: "#/components/schemas/Change"}}
         cursor: {type: string, description: Continues after this page.}
         has_more: {type: boolean, description: "False at the end of the log. With a filter, a page may be empty before that."}
     DeletedVideo:

@@ -35,7 +35,7 @@ func (c *ChangesCommand) Run(ctx context.Context, connection *client.Client) err
 			return err
 		}
 		isLast := !page.HasMore && !c.Follow
-		if c.JSON && (len(page.Changes) > 0 || isLast) {
+		if c.JSON && (len(page.Changes)+len(page.PurgesAfterExpiry) > 0 || isLast) {
 			err = json.NewEncoder(os.Stdout).Encode(page)
 		}
 		for index := 0; index < len(page.Changes) && !c.JSON && err == nil; index++ {

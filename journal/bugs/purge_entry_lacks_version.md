@@ -8,5 +8,5 @@
 
 **Test** `TestPurgeOfExpiredVersionsLogsEachVersion`.
 
-**Cost** Such a version appears as expired and then as purged, which the manual states. A checker that allows one removal for each version must accept that.
+**Cost** Such a version appeared as expired and then as purged, which was [a bug too](change_log_removes_version_twice.md).
 Logging nothing was rejected, because an exporter would learn of the purge only at its next comparison.

@@ -17,6 +17,8 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const exportURL = "s3://archive/site"
@@ -113,6 +115,7 @@ func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
 	runSubtest("a later record supersedes only a restored delete", testLaterRecordSupersedesDelete)
 	runSubtest("a delete covers earlier versions", testDeleteCoversEarlierVersions)
 	runSubtest("a purge reaches the version of an earlier restore", testPurgeReachesRestoredVersions)
+	runSubtest("a purge after the expiry reaches the restore and removes no version twice", testPurgeAfterExpiry)
 	runSubtest("a purge reaches the trash and the current version", testPurgeReachesTrashedAndCurrentVersions)
 	runSubtest("a delete applies although its content was uploaded again", testDeleteBeforeUploadOfSameContent)
 	runSubtest("a failed delete is completed", testFailedDeleteIsCompleted)
@@ -178,6 +181,32 @@ func testDeleteCoversEarlierVersions(t *testing.T, f *exportFixture) {
 	f.run(f.target, 0, "omitted\toverwritten", "import", exportURL, "--replace")
 	f.requireAbsentVideos("old-record")
 	require.Equal(t, "overwritten: available\n", f.target.requireSuccess(t, "availability", "overwritten"))
+}
+
+func testPurgeAfterExpiry(t *testing.T, f *exportFixture) {
+	const id = "purged-after-expiry"
+	for clipIndex := range byte(2) {
+		f.upload(id, generateClip(1+clipIndex), client.UploadOptions{})
+		f.repeatRestore("--replace")
+	}
+	identity, err := credentials.Load(f.source.cluster.CredentialsDirectory)
+	require.NoError(t, err)
+	store := catalogtest.Open(t, identity)
+	_, replaced, err := store.ListVersions(t.Context(), id)
+	require.NoError(t, err)
+	require.NoError(t, store.PurgeVersions(t.Context(), replaced...))
+	f.mirror("0 failed")
+	f.source.requireSuccess(t, "purge", id)
+
+	page, err := f.source.client.ListChanges(t.Context(), client.ChangeOptions{ID: id, Operations: []string{"expire", "purge"}})
+	require.NoError(t, err)
+	require.Len(t, page.Changes, 1)
+	require.Len(t, page.PurgesAfterExpiry, 1)
+	require.Equal(t, page.Changes[0].Version, page.PurgesAfterExpiry[0].Version)
+	f.repeatRestore("--replace")
+	list, err := f.target.client.ListVersions(t.Context(), id)
+	require.NoError(t, err)
+	require.Len(t, list.Versions, 1)
 }
 
 func testPurgeReachesRestoredVersions(t *testing.T, f *exportFixture) {

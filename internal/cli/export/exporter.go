@@ -103,7 +103,7 @@ func (e *exporter) runStep(ctx context.Context) (isCaughtUp bool, _ error) {
 	} else if err != nil {
 		return false, err
 	}
-	ids := listChangedIDs(page.Changes)
+	ids := listChangedIDs(slices.Concat(page.Changes, page.PurgesAfterExpiry))
 	if time.Since(e.retriedAt) >= retryInterval {
 		if err := e.repairConflicts(ctx); err != nil {
 			return false, err

@@ -214,7 +214,7 @@ func (s *session) followLog(ctx context.Context) (hasMore bool, _ error) {
 	} else if err != nil {
 		return false, wrapSiteError("source", err)
 	}
-	isComplete, err := s.applyVideos(ctx, listChangedIDs(page.Changes), laneLog)
+	isComplete, err := s.applyVideos(ctx, listChangedIDs(page), laneLog)
 	if err != nil {
 		return false, err
 	}
@@ -271,7 +271,8 @@ func (s *session) checkMerge(ctx context.Context, source, target *api.Site) erro
 }
 
 // listChangedIDs puts the changes that may be takedowns first.
-func listChangedIDs(changes []api.Change) (ids []string) {
+func listChangedIDs(page *api.ChangeList) (ids []string) {
+	changes := slices.Concat(page.Changes, page.PurgesAfterExpiry)
 	for _, isUpload := range []bool{false, true} {
 		for _, change := range changes {
 			if isUpload == (change.Operation == "upload") {
@@ -303,7 +304,7 @@ func (s *session) readBacklog(ctx context.Context) (hasMore bool, _ error) {
 		return false, s.restartComparison(ctx)
 	} else if err != nil {
 		return false, wrapSiteError("source", err)
-	} else if _, err := s.applyVideos(ctx, listChangedIDs(page.Changes), laneBulk); err != nil {
+	} else if _, err := s.applyVideos(ctx, listChangedIDs(page), laneBulk); err != nil {
 		return false, err
 	}
 	s.mutex.Lock()
@@ -402,7 +403,7 @@ func (s *session) mergeDeletedVideos(ctx context.Context) error {
 		}
 		if err != nil {
 			return wrapSiteError("source", err)
-		} else if _, err := s.applyVideos(ctx, listChangedIDs(page.Changes), laneDeletes); err != nil {
+		} else if _, err := s.applyVideos(ctx, listChangedIDs(page), laneDeletes); err != nil {
 			return err
 		}
 		s.deletesCursor, hasMore = page.Cursor, page.HasMore

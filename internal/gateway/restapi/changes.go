@@ -46,16 +46,21 @@ func (s *Server) listChanges(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	list := api.ChangeList{Changes: make([]api.Change, len(page.Changes)), Cursor: page.Cursor, HasMore: page.HasMore}
-	for index, change := range page.Changes {
-		list.Changes[index] = api.Change{
+	list := api.ChangeList{Changes: describeChanges(page.Changes), PurgesAfterExpiry: describeChanges(page.PurgesAfterExpiry), Cursor: page.Cursor, HasMore: page.HasMore}
+	return httpio.WriteJSON(writer, http.StatusOK, list)
+}
+
+func describeChanges(changes []videostate.Change) []api.Change {
+	described := make([]api.Change, len(changes))
+	for index, change := range changes {
+		described[index] = api.Change{
 			ID: change.ID, Operation: string(change.Operation), Time: time.UnixMicro(change.UnixMicro).UTC(), Token: change.Actor.TokenName, Address: change.Actor.Address,
 		}
 		if change.Version != (video.Version{}) {
-			list.Changes[index].Version = change.Version.String()
+			described[index].Version = change.Version.String()
 		}
 	}
-	return httpio.WriteJSON(writer, http.StatusOK, list)
+	return described
 }
 
 // parseIDParameter returns "" for an absent parameter.

@@ -244,6 +244,9 @@ func (s *modelSite) listChanges(writer http.ResponseWriter, request *http.Reques
 	for _, change := range page.Changes {
 		list.Changes = append(list.Changes, api.Change{ID: change.ID, Operation: string(change.Operation)})
 	}
+	for _, change := range page.PurgesAfterExpiry {
+		list.PurgesAfterExpiry = append(list.PurgesAfterExpiry, api.Change{ID: change.ID, Operation: string(change.Operation)})
+	}
 	return httpio.WriteJSON(writer, http.StatusOK, list)
 }
 

@@ -165,8 +165,9 @@ func TestPurgeOfExpiredVersionsLogsEachVersion(t *testing.T) {
 		require.NoError(t, err)
 		page, err := s.primary.catalog.ListChanges(t.Context(), "", changelog.Filter{Operations: []videostate.Operation{videostate.OperationPurge}}, 10)
 		require.NoError(t, err)
+		require.Empty(t, page.Changes, "each version was removed by its expiry")
 		var versions []video.Version
-		for _, change := range page.Changes {
+		for _, change := range page.PurgesAfterExpiry {
 			versions = append(versions, change.Version)
 		}
 		uploads := s.uploads[s.ids[0]]

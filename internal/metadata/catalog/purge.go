@@ -145,7 +145,7 @@ func (c *Catalog) prepareExpiredPurge(ctx context.Context, id string, publicVers
 		next.operations = append(next.operations, putRemovedVersion(reference, order))
 		next.markers.Markers = append(next.markers.Markers, videostate.NewRemovalMarker(reference, order))
 		entry := videostate.NewChange(id, videostate.OperationPurge, nil, getActor(ctx), c.Now())
-		entry.Version = *cmp.Or(publicVersion, &version)
+		entry.Version, entry.IsAfterExpiry = *cmp.Or(publicVersion, &version), true
 		next.changes = append(next.changes, entry)
 	}
 	return next, nil

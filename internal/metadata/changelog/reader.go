@@ -49,7 +49,9 @@ func (f *Filter) accepts(change *videostate.Change) bool {
 // Page is entries in commit order for each ID, and about in order of time.
 type Page struct {
 	Changes []videostate.Change
-	Cursor  string
+	// PurgesAfterExpiry has the entries with IsAfterExpiry, so that a replay of Changes removes no version twice.
+	PurgesAfterExpiry []videostate.Change
+	Cursor            string
 	// HasMore means that the log has entries after Cursor. The filter may reject them all.
 	HasMore bool
 }
@@ -115,7 +117,7 @@ func Read(ctx context.Context, clusterID string, shards []ShardReader, cursor st
 	if err := reads.Wait(); err != nil {
 		return page, err
 	}
-	for len(page.Changes) < limit {
+	for range limit {
 		var oldest *shardScan
 		for index := range scans {
 			if scan := &scans[index]; len(scan.matches) > 0 && (oldest == nil || scan.matches[0].UnixMicro < oldest.matches[0].UnixMicro) {
@@ -125,7 +127,12 @@ func Read(ctx context.Context, clusterID string, shards []ShardReader, cursor st
 		if oldest == nil {
 			break
 		}
-		page.Changes, oldest.matches = append(page.Changes, oldest.matches[0].Change), oldest.matches[1:]
+		if change := oldest.matches[0].Change; change.IsAfterExpiry {
+			page.PurgesAfterExpiry = append(page.PurgesAfterExpiry, change)
+		} else {
+			page.Changes = append(page.Changes, change)
+		}
+		oldest.matches = oldest.matches[1:]
 	}
 	for index, scan := range scans {
 		if positions[index] = scan.position; len(scan.matches) > 0 {

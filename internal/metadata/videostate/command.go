@@ -156,6 +156,8 @@ type Change struct {
 	Notices []video.MarkerNotice `cbor:"6,keyasint,omitempty"`
 	// IsUnspread means that a marker of the video had not reached its range when the entry was appended.
 	IsUnspread bool `cbor:"7,keyasint,omitempty"`
+	// IsAfterExpiry marks the purge of a Version that an earlier entry has removed.
+	IsAfterExpiry bool `cbor:"8,keyasint,omitempty"`
 }
 
 // NewChange returns the entry of a write of id. record may be nil.
