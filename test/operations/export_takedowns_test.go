@@ -33,9 +33,9 @@ func (f *exportFixture) uploadPackage(id string) {
 	f.upload(id, buildIrregularArchive(f.t), client.UploadOptions{EntryPath: "two.m3u8", PublicPatterns: []string{"*"}})
 }
 
-// removeField makes a record one of v0.8.0.
-func (f *exportFixture) removeField(id, name string) {
-	target, fields := f.endpoint+"/archive/site/records/"+id+".json", map[string]any{}
+// removeField makes the object at path one of v0.8.0.
+func (f *exportFixture) removeField(path, name string) {
+	target, fields := f.endpoint+"/archive/site/"+path, map[string]any{}
 	require.NoError(f.t, json.Unmarshal(sendRequest(f.t, http.MethodGet, target, nil, nil).body, &fields))
 	require.Contains(f.t, fields, name)
 	delete(fields, name)
@@ -67,7 +67,7 @@ func TestRestoreHasEveryTakedownOfTheExport(t *testing.T) {
 	f.source.requireSuccess(t, "delete", "expired", "never-exported")
 	f.mirror("0 failed", "--retention=0s")
 	require.Empty(t, f.listKeys("videos/expired/"))
-	f.removeField("old-record", "hides")
+	f.removeField("records/old-record.json", "hides")
 
 	f.source.requireSuccess(t, "delete", "deleted")
 	for index, id := range []string{"deleted", "purged", "replaced"} {
@@ -122,6 +122,7 @@ func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
 	runSubtest("each takedown applies once", testEachTakedownAppliesOnce)
 	runSubtest("a deleted video that was never stored leaves no availability", testUnstoredVideoLeavesNoAvailability)
 	runSubtest("an interrupted replacement keeps the period", testInterruptedReplacementKeepsPeriod)
+	runSubtest("a checkpoint of v0.8.0 starts a comparison", testOldCheckpointStartsComparison)
 	runSubtest("a take-over keeps a record that follows a restored delete", func(t *testing.T, f *exportFixture) {
 		f.upload("late", generateClip(1), client.UploadOptions{})
 		f.mirror("0 failed")
@@ -133,6 +134,18 @@ func TestRepeatedRestoreFollowsTheExport(t *testing.T) {
 		f.run(f.target, 1, "copied\tlate", "import", exportURL) // The export has the failure until its next run.
 		f.run(f.target, 0, "0 failed", "mirror", "--to="+exportURL)
 	})
+}
+
+func testOldCheckpointStartsComparison(t *testing.T, f *exportFixture) {
+	f.uploadPackage("upgraded")
+	f.mirror("0 failed")
+	f.source.requireSuccess(t, "files", "hide", "upgraded", "--pattern=stills")
+	f.source.requireSuccess(t, "delete", "upgraded")
+	f.mirror("0 failed")
+	f.removeField("records/upgraded.json", "hides")
+	f.removeField("state/0-of-1.json", "cluster_id")
+	f.repeatRestore()
+	require.Equal(t, f.getHides(f.source, "upgraded"), f.getHides(f.target, "upgraded"))
 }
 
 func testLaterRecordSupersedesDelete(t *testing.T, f *exportFixture) {
@@ -170,8 +183,8 @@ func testDeleteCoversEarlierVersions(t *testing.T, f *exportFixture) {
 	f.mirror("0 failed")
 	f.source.requireSuccess(t, "delete", "replaced", "overwritten", "old-record")
 	f.mirror("0 failed")
-	f.removeField("old-record", "orders")
-	f.removeField("old-record", "history")
+	f.removeField("records/old-record.json", "orders")
+	f.removeField("records/old-record.json", "history")
 	f.run(f.target, 1, "pass --replace to delete it", "import", exportURL)
 	f.requireAbsentVideos("replaced")
 	f.requireSameSettings("recreated")

@@ -18,6 +18,8 @@ import (
 
 var runsScripts = flag.Bool("scripts", false, "run the scripts, which need root and Python 3, and take up to 7 minutes each")
 
+var releasesByVariable = map[string]string{"OLD_BINARY": "v0.6.0", "PREVIOUS_BINARY": "v0.7.0", "RELEASE_BINARY": "v0.8.0"}
+
 const firstPort, portsPerScript = 2000, 200
 
 // TestScripts expects a failure of each script that KNOWN_ISSUES.md lists.
@@ -37,11 +39,10 @@ func TestScripts(t *testing.T) {
 			t.Parallel()
 			source, err := os.ReadFile(path)
 			require.NoError(t, err)
-			if strings.Contains(string(source), "OLD_BINARY") && os.Getenv("OLD_BINARY") == "" {
-				t.Skip("needs OLD_BINARY, the absolute path of the executable of v0.6.0")
-			}
-			if strings.Contains(string(source), `environ["PREVIOUS_BINARY"]`) && os.Getenv("PREVIOUS_BINARY") == "" {
-				t.Skip("needs PREVIOUS_BINARY, the absolute path of the executable of v0.7.0")
+			for variable, release := range releasesByVariable {
+				if strings.Contains(string(source), fmt.Sprintf("environ[%q]", variable)) && os.Getenv(variable) == "" {
+					t.Skipf("needs %s, the absolute path of the executable of %s", variable, release)
+				}
 			}
 			command := exec.CommandContext(t.Context(), "./"+path, executable)
 			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "PYTHONDONTWRITEBYTECODE=1")

@@ -51,7 +51,7 @@ func (e *exporter) getProgressName() string {
 	return fmt.Sprintf(progressNameFormat, e.ShardIndex, e.ShardCount)
 }
 
-// open disregards the checkpoint of a former owner.
+// open disregards the checkpoint of a former owner. One of v0.8.0 needs a comparison, because that release omits takedowns.
 func (e *exporter) open(ctx context.Context) (err error) {
 	if err := e.claimExport(ctx); err != nil {
 		return err
@@ -59,10 +59,11 @@ func (e *exporter) open(ctx context.Context) (err error) {
 	if e.progress, err = readJSON[progress](ctx, e.archive, e.getProgressName()); err != nil && !errors.Is(err, errInvalidObject) {
 		return err
 	} else if e.progress == nil || cmp.Or(e.progress.ClusterID, e.clusterID) != e.clusterID {
-		e.progress = &progress{ClusterID: e.clusterID}
-	} else if e.progress.ClusterID = e.clusterID; !e.Compare {
+		e.progress = &progress{}
+	} else if e.progress.ClusterID != "" && !e.Compare {
 		return nil
 	}
+	e.progress.ClusterID = e.clusterID
 	return e.startComparison(ctx)
 }
 
