@@ -9,7 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-var errUndeleted = errors.New("the ID has a current version again")
+var errTrashChanged = errors.New("the ID has a current version again, or another last entry in the trash")
 
 // EditStoredAvailability is EditAvailability, but without a precondition, a restriction also applies to a video in the trash.
 func (c *Catalog) EditStoredAvailability(ctx context.Context, id string, precondition video.Precondition, edit func(*video.Availability) error) error {
@@ -21,7 +21,7 @@ func (c *Catalog) EditStoredAvailability(ctx context.Context, id string, precond
 		err = c.runConfirmed(ctx, id, func(ctx context.Context) error {
 			return c.updateOnce(ctx, id, &Receipt{}, func(ctx context.Context) (*change, error) { return c.prepareTrashAvailability(ctx, id, edit) })
 		})
-		if !errors.Is(err, errUndeleted) {
+		if !errors.Is(err, errTrashChanged) {
 			return err
 		}
 	}
@@ -33,7 +33,7 @@ func (c *Catalog) prepareTrashAvailability(ctx context.Context, id string, edit 
 	if err != nil {
 		return nil, err
 	} else if listed.Current != nil {
-		return nil, errUndeleted
+		return nil, errTrashChanged
 	}
 	previous := listed.GetAvailability(c.Now())
 	restrictions := videostate.Restrictions{Availability: previous}
@@ -49,8 +49,8 @@ func (c *Catalog) prepareTrashAvailability(ctx context.Context, id string, edit 
 	state, err := c.prepareTrash(ctx, id, restrictions)
 	if err != nil {
 		return nil, err
-	} else if state.Current != nil {
-		return nil, errUndeleted
+	} else if state.Current != nil || len(state.ListTrashEntries(c.Now())) == 0 || !state.GetAvailability(c.Now()).Equal(previous) {
+		return nil, errTrashChanged
 	}
 	action := videostate.Restrict{Restrictions: restrictions}
 	if edited.Equal(previous) {
