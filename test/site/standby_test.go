@@ -3,6 +3,7 @@ package site_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -66,7 +67,14 @@ func TestLinksAndStreamsWorkOnBothSites(t *testing.T) {
 
 	_, err := standby.client.Upload(ctx, "other", bytes.NewReader(sample), int64(len(sample)), client.UploadOptions{})
 	require.ErrorContains(t, err, "this cluster is a standby")
+	require.False(t, client.IsOutcomeUnknown(err))
 	require.True(t, client.HasStatus(standby.client.DeleteVideo(ctx, "file"), http.StatusConflict))
+	retry := must(http.NewRequestWithContext(ctx, http.MethodDelete, standby.Gateways[0]+"/v1/videos/file", nil))
+	retry.Header = http.Header{"Authorization": {"Bearer " + standby.Token}, api.IdempotencyKeyHeader: {"key"}, api.IdempotencyAgeHeader: {"1"}}
+	response, err := http.DefaultClient.Do(retry)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Contains(t, string(must(io.ReadAll(response.Body))), `"outcome_unknown":true`, "a primary may have applied the first attempt")
 	output, err := standby.runCommand(primary.listMirrorArguments()...)
 	require.Error(t, err)
 	require.Contains(t, output, "is a standby")

@@ -3,18 +3,22 @@ package restapi
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/httpio"
 	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/site"
 	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // standbyPatterns are the writes below /v1/videos/ that a standby accepts, because its mirror does not copy their effects.
@@ -65,5 +69,9 @@ func (s *Server) checkSiteRole(request *http.Request, pattern string) error {
 	if isOfVideo := strings.Contains(pattern, " /v1/videos/") || pattern == tus.BasePath; !isOfVideo || slices.Contains(standbyPatterns, pattern) {
 		return nil
 	}
-	return s.Site.CheckWritable(request.Context())
+	err := s.Site.CheckWritable(request.Context())
+	if errors.Is(err, catalog.ErrStandby) && request.Header.Get(api.IdempotencyAgeHeader) != "" { // A primary may have applied an earlier attempt.
+		return fmt.Errorf("%w; %w", err, catalog.ErrOutcomeUnknown)
+	}
+	return err
 }

@@ -108,7 +108,7 @@ func GetAttempt(ctx context.Context) *Attempt {
 }
 
 // checkEarlierAttempts returns nil if every earlier attempt that took effect has a receipt. A receipt expires,
-// and a recovery drops it. Then only a video that is unchanged since, in a complete catalog, proves that none did.
+// a recovery drops it, and no mirror copies it. Then only a video that is unchanged since, in a complete catalog, proves that none did.
 func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *Attempt) error {
 	if attempt == nil {
 		return nil
@@ -122,8 +122,9 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 	}
 	shard, _ := c.locateReceipt(id, attempt)
 	var fence cluster.Fence
-	control, err := shard.ReadKeys(ctx, schema.FenceKey, schema.ReconcileKey)
-	if err := cmp.Or(err, control.DecodeValue(schema.FenceKey, &fence)); err != nil {
+	var site siteFence
+	control, err := shard.ReadKeys(ctx, schema.FenceKey, schema.ReconcileKey, schema.SiteFenceKey)
+	if err := cmp.Or(err, control.DecodeValue(schema.FenceKey, &fence), control.DecodeValue(schema.SiteFenceKey, &site)); err != nil {
 		return err
 	}
 	// An incarnation is at least the Unix time at which it began. The commit follows within CallTimeout.
@@ -135,13 +136,15 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 		}
 		isSameIncarnation = state.Incarnation == fence.Incarnation && !state.CompletedAt.IsZero() && state.CompletedAt.Before(recoveryLimit)
 	}
-	if age := c.Now().Sub(since); isSameIncarnation && (isFirst || age < intentRetention-kv.CallTimeout) {
+	spansPromotion := !isFirst && id != SettingsID && !site.IsStandby && site.Since.After(since)
+	hasAllReceipts := isSameIncarnation && !spansPromotion
+	if age := c.Now().Sub(since); hasAllReceipts && (isFirst || age < intentRetention-kv.CallTimeout) {
 		return nil
 	}
 	if id != SettingsID {
 		states, err := shard.readVideoStates(ctx, []string{id})
 		if errors.Is(err, registry.ErrRebuilding) {
-			if isSameIncarnation { // Only takedowns have been committed since, and they commute.
+			if hasAllReceipts { // Only takedowns have been committed since, and they commute.
 				return nil
 			}
 		} else if err != nil || states[0].getLastWriteOrder() < schema.EncodeTime(since) {

@@ -12,7 +12,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/changelog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
@@ -131,6 +133,57 @@ func TestUploadInheritsNothingFromATrashThatIsErasedBeforeItsCommit(t *testing.T
 		current, err := v.GetVideo(t.Context(), "pilot")
 		require.NoError(t, err)
 		require.Zero(t, current.Availability)
+	})
+}
+
+func TestWithdrawalBesideAnErasureIsLoggedOrRefused(t *testing.T) {
+	for readCount := 1; readCount <= 8; readCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			store := memoryetcd.Start(t, 1)
+			v, eraser := trashedVideo{t, store.Connect()}, store.Connect()
+			v.SetTrashRetention(time.Hour)
+			v.uploadVersion()
+			v.deleteAs("script")
+			v.CallAfterReads(readCount, func() {
+				_, err := eraser.EraseTrash(t.Context(), "pilot")
+				require.NoError(t, err)
+			})
+			err := v.editAvailability(func(availability *video.Availability) { availability.IsWithdrawn = true })
+			changes, _ := readChanges(t, eraser, "", changelog.Filter{Operations: []videostate.Operation{videostate.OperationAvailability}}, 10)
+			if len(changes) == 0 {
+				require.ErrorIs(t, err, kv.ErrNotFound, "the erasure follows read %d", readCount)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestRetryThatSpansAPromotionRequiresAnUnchangedVideo(t *testing.T) {
+	runWithTrash(t, func(v trashedVideo) {
+		deleteVideo := func(key string, firstSentAt time.Time) error {
+			return v.DeleteVideo(catalog.WithAttempt(v.Context(), catalog.NewAttempt(key, firstSentAt)), "pilot")
+		}
+		promoteSite := func() {
+			_, err := v.EditSite(v.Context(), func(state *catalog.SiteState) error {
+				state.Site = state.Promote(time.Now(), time.Now())
+				return nil
+			})
+			require.NoError(v, err)
+			time.Sleep(time.Minute)
+		}
+		firstSentAt := time.Now()
+		v.uploadVersion()
+		promoteSite()
+		require.ErrorIs(v, deleteVideo("before the upload", firstSentAt), catalog.ErrOutcomeUnknown)
+		firstSentAt = time.Now()
+		v.uploadVersion()
+		require.NoError(v, deleteVideo("after the promotion", firstSentAt))
+		v.uploadVersion()
+		time.Sleep(time.Minute)
+		firstSentAt = time.Now()
+		promoteSite()
+		require.NoError(v, deleteVideo("after the last upload", firstSentAt))
 	})
 }
 
