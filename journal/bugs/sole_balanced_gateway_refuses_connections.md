@@ -10,6 +10,6 @@
 
 **Test** `TestGatewayRefusesNoConnectionForAPeerOutsideTheBalancer`, and the script.
 
-**Cost** One field in a header. A peer still counts for up to 5 s after it has left the balancer.
+**Cost** One field in a header. A peer still counted for up to 5 s after it had left the balancer, which was [a bug too](consecutive_refusals_eject_all_gateways.md).
 
 **Rejected** Taking a peer's forwarded requests for the evidence: they end once the slow gateway has handed over its streams.

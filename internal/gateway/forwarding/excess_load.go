@@ -60,6 +60,7 @@ func (f *Forwarder) detectExcessLoad(sample loadSample) bool {
 	if hasExcess {
 		state.memoryLeft = excessMemory
 	}
+	f.load.mayBeEjected.Store(state.memoryLeft > 0)
 	if isOverloaded || state.memoryLeft <= 0 {
 		state.isRecent.Store(hasExcess)
 	}

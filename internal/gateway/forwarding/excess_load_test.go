@@ -104,3 +104,23 @@ func TestGatewayRefusesNoConnectionForAPeerOutsideTheBalancer(t *testing.T) {
 	exchangeReports(gateways)
 	require.False(t, gateways[0].detectExcessAfter(0, delay, withoutAffinity))
 }
+
+func TestGatewayRefusesNoConnectionForAPeerThatMayHaveBeenEjected(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	gateways, _ := startGateways(t, 2)
+	hasExcessLoad := func() bool {
+		exchangeReports(gateways)
+		return gateways[0].detectExcessAfter(time.Minute, delay, withoutAffinity)
+	}
+	for _, gateway := range gateways {
+		gateway.runWithDelay(time.Minute, 0, 0, withoutAffinity)
+	}
+	exchangeReports(gateways)
+	require.True(t, gateways[1].detectExcessAfter(time.Second, delay, withoutAffinity))
+	gateways[1].detectExcessAfter(excessMemory/2, 0, withoutAffinity)
+	require.False(t, hasExcessLoad(), "the peer has refused connections")
+	gateways[1].detectExcessAfter(excessMemory, 0, withoutAffinity)
+	require.True(t, hasExcessLoad())
+	gateways[1].runWithDelay(time.Second/2, 0, 0, traffic{requestRate: 1000, exchangeRate: 1000, isOutsideBalancer: true})
+	require.False(t, hasExcessLoad(), "the peer's viewer requests have just ended")
+}

@@ -23,8 +23,8 @@ const (
 	// Behind a balancer without affinity, over maxAffinityShare of a gateway's requests are forwarded, by it or to it.
 	// Fewer than maxAffinityRate a second cause no shortage of CPU time.
 	maxAffinityShare, maxAffinityRate = 1.0 / 3, 100
-	// A gateway with fewer than minViewerRequestRate requests of viewers a second counts as outside the balancer.
-	minViewerRequestRate = 10
+	// A gateway with fewer than minViewerRequestRate requests of viewers a second, or none for maxViewerIdleTime, counts as outside the balancer.
+	minViewerRequestRate, maxViewerIdleTime = 10, 300 * time.Millisecond
 
 	// From minOffloadDelay, and offloadFactor times the median peer's delay, running streams move to their successors.
 	// At fullOffloadDelay all have moved after a second. Each move reads a manifest, so they return slowly.
@@ -45,7 +45,7 @@ type loadReport struct {
 	minRank uint8
 	// isFull means that the gateway is overloaded, or that its own admission limit allows no start.
 	isFull bool
-	// hasViewers means that the balancer sends requests to the gateway. v0.8.0 omits it.
+	// hasViewers means that the balancer sends requests to the gateway, and has no cause to eject it. v0.8.0 omits it.
 	hasViewers bool
 }
 
@@ -73,14 +73,18 @@ type ownLoad struct {
 	overloadTime time.Duration
 }
 
-// loadMonitor derives ownLoad from samples. Only the counters and current are for concurrent use.
+// loadMonitor derives ownLoad from samples. Only the atomic fields are for concurrent use.
 type loadMonitor struct {
 	// requestCount counts the requests of viewers and of peers, and exchangeCount those forwarded in either direction.
 	requestCount, exchangeCount atomic.Int64
 	viewerRequestCount          atomic.Int64
 	current                     atomic.Pointer[ownLoad]
+	// mayBeEjected means that the gateway has refused connections within excessMemory.
+	mayBeEjected atomic.Bool
 
 	delaySeconds, requestRate, viewerRequestRate, exchangeRate, offloadedShare float64
+
+	viewerIdleTime time.Duration
 }
 
 // loadSample is one sleep, which lasted elapsed and ended late by delay.
@@ -94,7 +98,11 @@ func (m *loadMonitor) addSample(sample loadSample, getPeerDelay func() time.Dura
 	weight := -math.Expm1(-seconds / rateTimeConstant.Seconds())
 	m.requestRate += weight * (float64(m.requestCount.Swap(0))/seconds - m.requestRate)
 	m.exchangeRate += weight * (float64(m.exchangeCount.Swap(0))/seconds - m.exchangeRate)
-	m.viewerRequestRate += -math.Expm1(-seconds/delayTimeConstant.Seconds()) * (float64(m.viewerRequestCount.Swap(0))/seconds - m.viewerRequestRate)
+	viewerRequestCount := m.viewerRequestCount.Swap(0)
+	m.viewerRequestRate += -math.Expm1(-seconds/delayTimeConstant.Seconds()) * (float64(viewerRequestCount)/seconds - m.viewerRequestRate)
+	if m.viewerIdleTime += sample.elapsed; viewerRequestCount > 0 {
+		m.viewerIdleTime = 0
+	}
 	// A single pause moves nothing, because the mean before it is low, and so are the samples after it.
 	lastingDelay := min(sample.delay, time.Duration(m.delaySeconds*float64(time.Second)))
 	m.delaySeconds += -math.Expm1(-seconds/delayTimeConstant.Seconds()) * (min(sample.delay, time.Second).Seconds() - m.delaySeconds)
@@ -110,7 +118,7 @@ func (m *loadMonitor) addSample(sample loadSample, getPeerDelay func() time.Dura
 		own.overloadTime = max(own.overloadTime-sample.elapsed/2, 0)
 	}
 	own.minRank, own.isFull = uint8(math.Round(m.offloadedShare*math.MaxUint8)), sample.isFull || own.overloadTime >= minOverloadTime
-	own.hasViewers = m.viewerRequestRate >= minViewerRequestRate
+	own.hasViewers = m.viewerRequestRate >= minViewerRequestRate && m.viewerIdleTime < maxViewerIdleTime && !m.mayBeEjected.Load()
 	own.header = []string{own.format()}
 	m.current.Store(own)
 }
