@@ -30,8 +30,8 @@ type Video struct {
 	Replaced *Version `json:"replaced,omitempty"`
 	// ReplacedTrack is the file of the same name that the upload of a track replaced.
 	ReplacedTrack *TrackFile `json:"replaced_track,omitempty"`
-	// Warnings is absent from lists. It names the tracks that are stored but not
-	// served, and anything that will impair playback.
+	// Warnings names the tracks that are stored but not served, and anything that will impair playback.
+	// Lists have it only for a video whose record cannot be decoded, which has no Version.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

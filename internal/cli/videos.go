@@ -45,6 +45,10 @@ func (c *ListCommand) Run(ctx context.Context, connection *client.Client) error 
 func addVideoRows(output command.Table, videos []api.Video) {
 	output.AddRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
 	for _, record := range videos {
+		if record.Version == "" {
+			output.AddRow(record.ID, strings.Join(record.Warnings, "; "))
+			continue
+		}
 		output.AddRow(record.ID, command.FormatBytes(record.Size), command.FormatSeconds(record.DurationSeconds), record.SegmentCount, command.FormatTime(record.CreatedAt))
 	}
 }

@@ -46,7 +46,13 @@ func TestUndecodableKeysStopNoLoop(t *testing.T) {
 	require.False(t, slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Mode == cluster.ModeDrained }))
 
 	t.Run("a listing has the other videos", func(t *testing.T) {
-		if _, err := c.catalog.ListVideos(t.Context(), "", "", 10); err != nil {
+		listed, err := c.catalog.ListVideos(t.Context(), "", "", 10)
+		require.NoError(t, err)
+		require.Len(t, listed, 2)
+		require.Equal(t, []any{damaged.ID, true, intact.Version}, []any{listed[0].ID, listed[0].IsUndecodable, listed[1].Version})
+	})
+	t.Run("the trash can be listed", func(t *testing.T) {
+		if _, err := c.catalog.ListTrash(t.Context(), catalog.TrashQuery{}, 10); err != nil {
 			require.ErrorAs(t, err, new(*schema.DecodeError))
 			t.Skipf("known issue undecodable_key_stops_loops: %s", err)
 		}

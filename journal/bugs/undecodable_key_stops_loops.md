@@ -15,9 +15,20 @@ It also moves undecodable registrations there. The rosters still list those node
 
 **Cost.** None without such a key.
 
-**What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands and listings therefore still fail.
+**What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands therefore still fail.
 So does a rebuild beside an undecodable `takedown/` key of its own. Outside a rebuild, a skipped node would count as removed. It is listed as a node without an address instead, with the ID that other keys record, until it registers again (`TestUndecodableRegistrationIsANodeThatIsDown`).
 A rebuild cannot skip a video for its other keys, because it can be readable and may lack a takedown. It does not remove a current record, because a version of v0.4.0 has no marker.
 
 Health at first read a key's revision up to 10 s after its report. A model-run check of real processes showed that a rebuild rewrites a retained record within that time, so health stayed `critical` until the next election.
 The report now has the revision of the malformed value (`TestHealthForgetsAKeyThatIsRewrittenDirectlyAfterItsReport`).
+
+## Listings
+
+**Fix.** A listing or search of videos has an entry with only the ID and a warning. Omitting it was rejected, because a client that synchronizes with the listing would delete its copy.
+
+**Test.** `TestListingsNameAVideoWithAnUndecodableRecord`. The subtest of `TestUndecodableKeysStopNoLoop` that was an expected failure is now strict.
+
+**Open.** The listings of the trash and of buckets fail, because their entries have no meaning without the record, and `files hide --all` must not miss one silently. That test's last subtest is the expected failure.
+
+A drain still waits. Letting it rely on the copying of ambiguous versions was designed and not built. The audit counts a node's unknown files only when its session or all audits restart, and the copying repeats only when a node changes.
+A key that becomes undecodable after either would let the drain end without a copy of that video's fragment. A node that is down has no inventory at all.

@@ -76,6 +76,8 @@ type Placement struct {
 	Extras []Copy
 	// Runs is nil until the controller has read them from the manifest, and empty if nothing can have a replica.
 	Runs []Run `cbor:"-"`
+	// IsUndecodable marks the entry of a listing that has only its ID, because the catalog's keys are malformed.
+	IsUndecodable bool `cbor:"-"`
 	// Only the catalog's lookup of a retained version sets these. VideoOrder is the commit order of the current version, or of the delete.
 	IsTrashed  bool   `cbor:"-"`
 	VideoOrder uint64 `cbor:"-"`

@@ -17,6 +17,12 @@ func MeasureStoredBytes(record *video.Record) int64 {
 }
 
 func (s *Service) DescribeVideo(placement *video.Placement) *api.Video {
+	if placement.IsUndecodable {
+		return &api.Video{
+			ID: placement.ID, Fragments: slices.Repeat([][]string{{}}, video.TotalFragments), Replicas: []string{},
+			Warnings: []string{"its record cannot be decoded: see vodstore status"},
+		}
+	}
 	nodes := s.Nodes.Load()
 	holders := make([][]string, video.ReplicaFragment+1)
 	holders[video.ReplicaFragment] = []string{}

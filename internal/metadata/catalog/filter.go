@@ -104,9 +104,10 @@ func (c *Catalog) getExistingVideos(ctx context.Context, ids []string) ([]*video
 	group.SetLimit(concurrentLookups)
 	for index, id := range ids {
 		group.Go(func() (err error) {
-			if placements[index], err = c.GetVideo(ctx, id); errors.Is(err, kv.ErrNotFound) {
+			if placements[index], err = c.GetVideo(ctx, id); err == nil || errors.Is(err, kv.ErrNotFound) {
 				return nil
 			}
+			placements[index], err = listUndecodableVideo(id, err)
 			return err
 		})
 	}

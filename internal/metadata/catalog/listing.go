@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,7 +20,7 @@ import (
 const MaxListLimit = 10_000
 
 // ListVideos returns, in ID order, up to limit current versions whose ID starts with prefix and is
-// greater than after.
+// greater than after. An entry may have IsUndecodable.
 func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit int) ([]*video.Placement, error) {
 	return c.listRecords(ctx, max(after, video.StagingEnd), prefix, limit)
 }
@@ -83,13 +84,23 @@ func (s *shard) listVideos(ctx context.Context, keys kv.Range, limit int) ([]*vi
 	}
 	page := make([]*video.Placement, len(records))
 	for index, record := range records {
-		stored, err := decodeVersion(record, extras[schema.ParseVideoID(record.Key)])
-		if err != nil {
+		id := schema.ParseVideoID(record.Key)
+		if stored, err := decodeVersion(record, extras[id]); err == nil {
+			page[index] = &stored.Placement
+		} else if page[index], err = listUndecodableVideo(id, err); err != nil {
 			return nil, err
 		}
-		page[index] = &stored.Placement
 	}
 	return page, nil
+}
+
+// listUndecodableVideo returns the entry of a video whose read has failed with a DecodeError, and otherwise err.
+// A listing that omitted the video would report it as deleted.
+func listUndecodableVideo(id string, err error) (*video.Placement, error) {
+	if !errors.As(err, new(*schema.DecodeError)) || video.IsStagingID(id) {
+		return nil, err
+	}
+	return &video.Placement{Record: video.Record{ID: id}, IsUndecodable: true}, nil
 }
 
 // readPage returns the first limit entries of a range of current records.
