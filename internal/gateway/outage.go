@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/locator"
 	"github.com/sovira/vodstore/internal/gateway/markerquorum"
 	"github.com/sovira/vodstore/internal/gateway/readiness"
+	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/metadata/kv"
 	"github.com/sovira/vodstore/internal/metadata/schema"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -76,6 +77,9 @@ func (g *gateway) pollMarkers(ctx context.Context) {
 func (g *gateway) addOutageHandling(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		g.outage.readiness.CheckStarvation(request.Context())
+		if strings.HasPrefix(request.URL.Path, tus.BasePath) {
+			defer g.forwarder.BeginStickyRequest()()
+		}
 		ctx := kv.WithEarlyFailure(request.Context())
 		if isSafe := request.Method == http.MethodGet || request.Method == http.MethodHead; isSafe && isNeededForPlayback(request.URL.Path) {
 			ctx = kv.WithFallback(ctx, g.outage.fallback)

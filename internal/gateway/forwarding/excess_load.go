@@ -16,6 +16,8 @@ const (
 	minLateTime, excessMemory = 300 * time.Millisecond, 10 * time.Second
 	// A balancer may eject a gateway after one refusal, so only one, or maxSlowShare of all, may lack spare CPU time.
 	maxSlowShare = 0.25
+	// No connection is refused within stickyMemory of a request whose successor no other gateway could serve.
+	stickyMemory = time.Minute
 )
 
 // pendingSleep is the present sleep of MonitorLoad.
@@ -24,13 +26,25 @@ type pendingSleep struct {
 	previousDelay time.Duration
 }
 
-// excessDetector belongs to monitorExcessLoad. Only sleep and isRecent are for concurrent use.
+// excessDetector belongs to monitorExcessLoad. Only the atomic fields are for concurrent use.
 type excessDetector struct {
 	sleep                atomic.Pointer[pendingSleep]
 	wasLate              bool
 	lateTime, memoryLeft time.Duration
 	// isRecent is the result for the last sample that was late by overloadDelay, until excessMemory has passed.
 	isRecent atomic.Bool
+
+	stickyRequestCount, endedStickyCount atomic.Int64
+	stickyMemoryLeft                     time.Duration
+}
+
+// BeginStickyRequest is for a request that depends on the state of this gateway, such as the chunk of a resumable upload.
+func (f *Forwarder) BeginStickyRequest() (endRequest func()) {
+	f.excess.stickyRequestCount.Add(1)
+	return func() {
+		f.excess.endedStickyCount.Add(1)
+		f.excess.stickyRequestCount.Add(-1)
+	}
 }
 
 // monitorExcessLoad uses a runtime timer, which, unlike the sleep that it observes, does not wait behind the requests.
@@ -55,8 +69,11 @@ func (f *Forwarder) detectExcessLoad(sample loadSample) bool {
 	}
 	state.wasLate, state.memoryLeft = isLate, state.memoryLeft-sample.elapsed
 	isOverloaded, isLasting := sample.delay >= overloadDelay, state.lateTime >= minLateTime || state.memoryLeft > 0
+	if state.stickyMemoryLeft -= sample.elapsed; state.stickyRequestCount.Load() > 0 || state.endedStickyCount.Swap(0) > 0 {
+		state.stickyMemoryLeft = stickyMemory
+	}
 	// The peers report means, which lag behind a sample when all gateways become slow together.
-	hasExcess := isOverloaded && isLasting && own.lacksAffinity && f.havePeersSpareTime(own.delay)
+	hasExcess := isOverloaded && isLasting && own.lacksAffinity && state.stickyMemoryLeft <= 0 && f.havePeersSpareTime(own.delay)
 	if hasExcess {
 		state.memoryLeft = excessMemory
 	}

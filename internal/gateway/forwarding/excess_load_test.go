@@ -124,3 +124,19 @@ func TestGatewayRefusesNoConnectionForAPeerThatMayHaveBeenEjected(t *testing.T) 
 	gateways[1].runWithDelay(time.Second/2, 0, 0, traffic{requestRate: 1000, exchangeRate: 1000, isOutsideBalancer: true})
 	require.False(t, hasExcessLoad(), "the peer's viewer requests have just ended")
 }
+
+func TestGatewayRefusesNoConnectionDuringAResumableUpload(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	gateways, _ := startGateways(t, 2)
+	slow := gateways[0]
+	gateways[1].runWithDelay(time.Minute, 0, 0, withoutAffinity)
+	exchangeReports(gateways)
+	require.True(t, slow.detectExcessAfter(time.Minute, delay, withoutAffinity))
+	endRequest := slow.BeginStickyRequest()
+	require.False(t, slow.detectExcessAfter(2*stickyMemory, delay, withoutAffinity), "a chunk is in progress")
+	endRequest()
+	require.False(t, slow.detectExcessAfter(stickyMemory/2, delay, withoutAffinity), "another chunk may follow")
+	require.True(t, slow.detectExcessAfter(stickyMemory, delay, withoutAffinity))
+	slow.BeginStickyRequest()()
+	require.False(t, slow.detectExcessAfter(0, delay, withoutAffinity), "a chunk was between two samples")
+}
