@@ -114,17 +114,21 @@ func (v *mergedVersion) setDeletion(record *video.Record) {
 }
 
 // keepUncopiedAvailability returns list, or a copy whose uncopied availability outlasts the deletes that have found no video.
-// A delete during a rebuild cannot renew it, because the catalog may lack the list. Each rebuild derives this again, so it needs no marker.
+// A delete during a rebuild may precede the list, or a version that has ended it. Each rebuild derives this again, so it needs no marker.
 func keepUncopiedAvailability(list *video.DenyList, deletions schema.Deletions, versions []*mergedVersion) *video.DenyList {
 	if list == nil || list.Uncopied.Held.Availability.IsZero() {
 		return list
 	}
 	order := list.Uncopied.DeletionOrder
 	hasLaterVersion := slices.ContainsFunc(versions, func(merged *mergedVersion) bool { return merged.order > order })
-	if hasLaterVersion || deletions.ErasureOrder > order || deletions.TrashOrder <= order {
+	renewed := *list
+	if hasLaterVersion || deletions.ErasureOrder > order {
+		renewed.Uncopied.RenewedOrder = 0
+	} else if deletions.TrashOrder > order {
+		renewed.Uncopied.DeletionOrder = deletions.TrashOrder
+	}
+	if renewed.Uncopied == list.Uncopied {
 		return list
 	}
-	renewed := *list
-	renewed.Uncopied.DeletionOrder = deletions.TrashOrder
 	return &renewed
 }

@@ -1,14 +1,18 @@
 package recovery
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/metadata/kv"
+	"github.com/sovira/vodstore/internal/metadata/videostate"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -87,4 +91,75 @@ func TestDeleteDuringARebuildKeepsAnUncopiedAvailability(t *testing.T) {
 			require.Equal(f, test.isWithdrawn, f.uploadVideo("pilot", 1, 0).Availability.IsWithdrawn, "%+v", test)
 		})
 	}
+}
+
+// The rebuild has applied the ID's markers before the delete commits, so it cannot renew the availability.
+func TestDeleteAtTheEndOfARebuildKeepsAnUncopiedAvailability(t *testing.T) {
+	t.Parallel()
+	for _, timing := range []string{"after the pass", "around the completion"} {
+		t.Run(timing, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.storeUncopiedWithdrawal("pilot")
+				f.replaceCatalog(nil)
+				f.catalog.SetTrashRetention(time.Hour)
+				var hasRun atomic.Bool
+				if timing == "after the pass" {
+					f.onRoster = func(video.NodeID, *cluster.Roster) error {
+						if hasRun.CompareAndSwap(false, true) {
+							assert.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
+						}
+						return nil
+					}
+					require.Nil(f, f.runRebuilder())
+				} else {
+					f.catalog.SetClock(func() time.Time { // The delete reads the clock after the state, and before its commit.
+						if hasRun.CompareAndSwap(false, true) {
+							require.Nil(f, f.runRebuilder())
+						}
+						return time.Now()
+					})
+					require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
+				}
+				require.True(f, hasRun.Load())
+				time.Sleep(catalog.MaxTakedownLead)
+				require.True(f, f.uploadVideo("pilot", 1, 0).Availability.IsWithdrawn)
+			})
+		})
+	}
+}
+
+func TestDeleteAfterARestoreRevivesNoUncopiedAvailability(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		f.storeUncopiedWithdrawal("pilot")
+		archive := f.writeBackup()
+		f.runWrites("pilot", "upload publish", 1, nil)
+		f.replaceCatalog(archive)
+		f.catalog.SetTrashRetention(time.Hour)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), kv.ErrNotFound)
+		require.Nil(f, f.runRebuilder())
+		time.Sleep(catalog.MaxTakedownLead)
+		require.False(f, f.uploadVideo("pilot", 1, 0).Availability.IsWithdrawn)
+	})
+}
+
+// storeUncopiedWithdrawal leaves id withdrawn without any record or deletion, as a mirror does before its first copy.
+func (f *fixture) storeUncopiedWithdrawal(id string) {
+	f.publishMarkers()
+	site, err := f.catalog.EditSite(f.Context(), func(state *catalog.SiteState) error {
+		state.IsStandby, state.PeerID = true, "primary"
+		return nil
+	})
+	require.NoError(f, err)
+	request := catalog.MirrorRequest{Source: &catalog.Snapshot{Snapshot: videostate.Snapshot{ID: id, Current: catalogtest.NewRecord(id, 1)}}, RetainFor: time.Hour}
+	request.Source.Current.Availability.IsWithdrawn = true
+	request.Ticket, err = f.catalog.IssueMirrorTicket(f.Context(), site)
+	require.NoError(f, err)
+	_, err = f.catalog.ApplySnapshot(f.Context(), request)
+	require.NoError(f, err)
+	_, err = f.catalog.EditSite(f.Context(), func(state *catalog.SiteState) error {
+		state.Site = state.Promote(time.Now(), time.Now())
+		return nil
+	})
+	require.NoError(f, err)
 }

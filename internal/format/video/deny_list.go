@@ -72,11 +72,13 @@ func (r RestoredTakedowns) CoversDelete(order uint64, deletion Deletion) bool {
 type UncopiedAvailability struct {
 	Held          HeldAvailability `cbor:"1,keyasint"`
 	DeletionOrder uint64           `cbor:"2,keyasint,omitempty"`
+	// RenewedOrder is that of such a delete during a rebuild, which resets it if it then finds a version after DeletionOrder.
+	RenewedOrder uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // GetAvailability returns what an upload inherits at now, if the ID has deletionOrder and no current version.
 func (u UncopiedAvailability) GetAvailability(now time.Time, deletionOrder uint64) Availability {
-	if u.DeletionOrder != deletionOrder || !now.Before(u.Held.ExpiresAt) {
+	if max(u.DeletionOrder, u.RenewedOrder) != deletionOrder || !now.Before(u.Held.ExpiresAt) {
 		return Availability{}
 	}
 	return u.Held.Availability

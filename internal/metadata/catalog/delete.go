@@ -150,6 +150,9 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	takedown := Takedown{NeedsNotices: d.needsNotices()}
 	if action.TrashRetention > 0 {
 		takedown.Deletion, takedown.ExpiresAt = video.Deletion{DeletedAt: command.Now, Actor: command.Actor}, command.Now.Add(action.TrashRetention)
+		if err := d.renewUncopiedAvailability(ctx, state, next); err != nil {
+			return nil, err
+		}
 	}
 	return next.change, d.addTakedown(ctx, next.change, d.id, takedown)
 }

@@ -47,6 +47,28 @@ func (c *Catalog) addTakedown(ctx context.Context, next *change, id string, take
 	return nil
 }
 
+// renewUncopiedAvailability is keepUncopiedAvailability during a rebuild, which may have passed the ID. The stored
+// deny list may also be outdated, so it keeps its sequence, and a later one from the markers replaces it.
+func (c *Catalog) renewUncopiedAvailability(ctx context.Context, state *storedState, deleted transition) error {
+	if state.Current != nil {
+		return nil
+	}
+	var list video.DenyList
+	key := formatDenyListKey(state.ID)
+	revision, err := c.getShard(state.ID).ReadValue(ctx, key, &list)
+	if _, isUndecodable := errors.AsType[*schema.DecodeError](err); isUndecodable {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	deleted.change.conditions = append(deleted.change.conditions, kv.HasRevision(key, revision))
+	if !list.Uncopied.GetAvailability(c.Now(), state.GetLastOrder()).IsZero() {
+		list.Uncopied.RenewedOrder = deleted.GetLastOrder()
+		deleted.change.operations = append(deleted.change.operations, putDenyList(state.ID, &list))
+	}
+	return nil
+}
+
 // readRebuildPhase reports whether the shard of id is closed, or in a rebuild whose state isInPhase. It also returns the revision of ReconcileKey.
 func (c *Catalog) readRebuildPhase(ctx context.Context, id string, isInPhase func(*registry.RebuildState) bool) (int64, bool, error) {
 	var suspendedIn uint64
