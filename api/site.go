@@ -133,10 +133,12 @@ type SnapshotResult struct {
 	// IsSuperseded means that the receiver has applied a later one.
 	IsSuperseded bool `json:"superseded,omitempty"`
 	// MissingVersion, unless empty, names a version of about MissingBytes that must be transferred.
-	MissingVersion string   `json:"missing_version,omitempty"`
-	MissingBytes   int64    `json:"missing_bytes,omitempty"`
-	Conflicts      []string `json:"conflicts,omitempty"`
-	Error          string   `json:"error,omitempty"`
+	MissingVersion string `json:"missing_version,omitempty"`
+	MissingBytes   int64  `json:"missing_bytes,omitempty"`
+	// PatternsFrom (*), unless empty, means that the receiver needs the snapshot of that parameter, which has other versions' patterns.
+	PatternsFrom string   `json:"patterns_from,omitempty"`
+	Conflicts    []string `json:"conflicts,omitempty"`
+	Error        string   `json:"error,omitempty"`
 }
 
 // SnapshotResultList has one result for each Snapshot, in their order.
@@ -149,6 +151,9 @@ type MirrorState struct {
 	IsMirrored bool   `json:"mirrored"`
 	Cursor     string `json:"cursor"`
 }
+
+// PatternsFromStart is the parameter patterns_from of a video's first snapshot.
+const PatternsFromStart = "start"
 
 // MaxSnapshotCount bounds a SnapshotList.
 const MaxSnapshotCount = 32

@@ -71,8 +71,15 @@ func (c *Client) ListDeletedIDs(ctx context.Context, after string, limit int) (l
 }
 
 // GetSnapshots takes up to api.MaxSnapshotCount IDs.
-func (c *Client) GetSnapshots(ctx context.Context, ids []string) (list *api.SnapshotList, err error) {
-	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/mirror/snapshots?" + url.Values{"id": ids}.Encode(), probeTimeout: takedownProbeTimeout}, nil, &list)
+func (c *Client) GetSnapshots(ctx context.Context, ids []string) (*api.SnapshotList, error) {
+	return c.GetLimitedSnapshots(ctx, ids, "")
+}
+
+// GetLimitedSnapshots is GetSnapshots with a bounded size. patternsFrom is api.PatternsFromStart, the PatternsFrom of a result, or empty for no bound.
+func (c *Client) GetLimitedSnapshots(ctx context.Context, ids []string, patternsFrom string) (list *api.SnapshotList, err error) {
+	query := buildQuery(map[string]string{"patterns_from": patternsFrom})
+	query["id"] = ids
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/mirror/snapshots?" + query.Encode(), probeTimeout: takedownProbeTimeout}, nil, &list)
 	return list, err
 }
 

@@ -2,6 +2,7 @@
 """One video whose snapshot exceeds 48 KiB stops the mirror for good, so the standby misses every later takedown and upload.
 
 MODE=hides hides 2,000 thumbnails in one request, MODE=public_files publishes them, and MODE=versions uploads one ID 700 times.
+MODE=patterns gives each of 36 versions 490 KB of other patterns, which exceed one request and one transaction.
 The control uses a tenth of each count.
 """
 import os, time
@@ -19,6 +20,12 @@ def enlarge_snapshot(primary: Site, thumbnails: list[str]) -> None:
         primary.require_api("POST", "/v1/videos/film/hidden-files", selected)
     elif os.environ["MODE"] == "public_files":
         primary.require_api("PUT", "/v1/videos/film/public-files", selected)
+    elif os.environ["MODE"] == "patterns":
+        for _ in range(36 // DIVISOR):
+            directory = "/".join(os.urandom(45).hex() for _ in range(4))
+            paths = [f"{directory}/{index:05}.jpg" for index in range(1300)]
+            primary.upload_video("film", {**build_package(), **dict.fromkeys(paths, b"image")})
+            primary.require_api("PUT", "/v1/videos/film/public-files", {"patterns": paths})
     else:
         for _ in range(700 // DIVISOR):
             primary.upload_random_video("film", segment_count=1, segment_bytes=1024)
@@ -45,7 +52,14 @@ def run_schedule(sites: Sites) -> None:
         check_condition("later" in standby.list_ids(), f"with {description}, the standby has {standby.list_ids()}, expected the later upload")
         primary.stop_client("mirror")
         mirror = primary.start_client("mirror", *arguments)
+    primary.stop_client("mirror")
+    primary.run_client("mirror", *primary.list_mirror_arguments(standby), timeout=300)
+    expected, mirrored = (site.require_api("GET", "/v1/videos/film/public-files")["patterns"] for site in (primary, standby))
+    check_condition(mirrored == expected, f"the standby has {len(mirrored)} public patterns, which differ from the primary's {len(expected)}")
+    primary.require_api("DELETE", "/v1/videos/film")
+    primary.run_client("mirror", *primary.list_mirror_arguments(standby))
+    check_condition("film" not in standby.list_ids(), "the standby has the large video, expected its delete")
 
 
-run_all_modes(["hides", "public_files", "versions"])
+run_all_modes(["hides", "public_files", "patterns", "versions"])
 run_sites(run_schedule)

@@ -44,7 +44,7 @@ type siteVideos interface {
 	ListVideos(context.Context, client.ListOptions) iter.Seq2[api.Video, error]
 	ListDeletedIDs(ctx context.Context, after string, limit int) (*api.DeletedIDList, error)
 	ListVideosAtRisk(ctx context.Context, after string, limit int) (*api.RiskList, error)
-	GetSnapshots(ctx context.Context, ids []string) (*api.SnapshotList, error)
+	GetLimitedSnapshots(ctx context.Context, ids []string, patternsFrom string) (*api.SnapshotList, error)
 	ApplySnapshots(context.Context, *api.SnapshotList) ([]api.SnapshotResult, error)
 	OpenStoredVersion(ctx context.Context, gatewayNumber int, id, version string) (io.ReadCloser, error)
 	PutStoredVersion(ctx context.Context, gatewayNumber int, id string, body io.Reader, size int64) (api.SnapshotResult, error)
@@ -111,7 +111,7 @@ func (s *session) applyVideos(ctx context.Context, ids []string, selected lane) 
 				earlier[index] = s.unapplied[id]
 			}
 			s.mutex.Unlock()
-			results, err := s.applyBatch(ctx, batch, selected == laneDeletes)
+			results, err := s.applyBatch(ctx, batch, api.PatternsFromStart, selected == laneDeletes)
 			for index := 0; index < len(results) && err == nil; index++ {
 				if results[index] == nil {
 					continue
@@ -130,11 +130,14 @@ func (s *session) applyVideos(ctx context.Context, ids []string, selected lane) 
 }
 
 // readSnapshots takes the ticket first.
-func (s *session) readSnapshots(ctx context.Context, ids []string) (*api.SnapshotList, error) {
+func (s *session) readSnapshots(ctx context.Context, ids []string, patternsFrom string) (*api.SnapshotList, error) {
 	s.mutex.Lock()
 	ticket := s.ticket
 	s.mutex.Unlock()
-	list, err := s.sender.GetSnapshots(ctx, ids)
+	if !s.areSitesUpgraded() { // v0.8.0 would take omitted patterns for none.
+		patternsFrom = ""
+	}
+	list, err := s.sender.GetLimitedSnapshots(ctx, ids, patternsFrom)
 	if err != nil {
 		return nil, fmt.Errorf("read the state of videos: %w", err)
 	} else if !slices.EqualFunc(list.Snapshots, ids, func(snapshot api.Snapshot, id string) bool { return snapshot.ID == id }) {
@@ -149,10 +152,13 @@ func (s *session) readSnapshots(ctx context.Context, ids []string) (*api.Snapsho
 	return list, nil
 }
 
-// applyBatch returns one result for each of ids. None is superseded. With omitsExisting, that of a video which the sender has is nil.
-func (s *session) applyBatch(ctx context.Context, ids []string, omitsExisting bool) ([]*appliedSnapshot, error) {
-	readAt := time.Now()
-	list, err := s.readSnapshots(ctx, ids)
+// applyBatch returns one result for each of ids. None is superseded or lacks patterns. With omitsExisting, that of a video which the sender has is nil.
+func (s *session) applyBatch(ctx context.Context, ids []string, patternsFrom string, omitsExisting bool) ([]*appliedSnapshot, error) {
+	var readAt time.Time
+	if patternsFrom == api.PatternsFromStart { // No other snapshot may follow a copy, because a merge would skip the copy's patterns.
+		readAt = time.Now()
+	}
+	list, err := s.readSnapshots(ctx, ids, patternsFrom)
 	if err != nil {
 		return nil, err
 	}
@@ -181,16 +187,18 @@ func (s *session) applyBatch(ctx context.Context, ids []string, omitsExisting bo
 		request.Snapshots, unsent, byteCount = nil, nil, 0
 	}
 	for index, applied := range results {
-		if applied != nil && applied.result.IsSuperseded { // The later snapshot may have been applied only in part.
-			if !wait.Sleep(ctx, wait.DrawJitter(ctx, checkpointInterval)) {
-				return nil, ctx.Err()
-			}
-			repeated, err := s.applyBatch(ctx, ids[index:index+1], omitsExisting)
-			if err != nil {
-				return nil, err
-			}
-			results[index] = repeated[0]
+		if applied == nil || !applied.result.IsSuperseded && applied.result.PatternsFrom == "" {
+			continue
 		}
+		// The snapshot that has superseded this one may have been applied only in part.
+		if applied.result.IsSuperseded && !wait.Sleep(ctx, wait.DrawJitter(ctx, checkpointInterval)) {
+			return nil, ctx.Err()
+		}
+		repeated, err := s.applyBatch(ctx, ids[index:index+1], cmp.Or(applied.result.PatternsFrom, patternsFrom), omitsExisting)
+		if err != nil {
+			return nil, err
+		}
+		results[index] = repeated[0]
 	}
 	return results, nil
 }
@@ -221,7 +229,7 @@ func (s *session) reportEffect(result api.SnapshotResult, outcome Outcome) {
 	if result.IsChanged {
 		s.OnResult(result.ID, outcome, "")
 	}
-	if len(result.Conflicts) > 0 && result.MissingVersion == "" {
+	if len(result.Conflicts) > 0 && result.MissingVersion == "" && result.PatternsFrom == "" {
 		s.OnResult(result.ID, OutcomeConflict, strings.Join(result.Conflicts, ". "))
 	}
 }
@@ -306,7 +314,7 @@ var (
 // attemptTransfer returns nil if the receiver then lacks nothing of a snapshot that is at least as recent as applied, which may be nil.
 func (s *session) attemptTransfer(ctx context.Context, id string, selected lane, applied *appliedSnapshot) error {
 	if applied == nil {
-		results, err := s.applyBatch(ctx, []string{id}, false)
+		results, err := s.applyBatch(ctx, []string{id}, api.PatternsFromStart, false)
 		if err != nil {
 			return err
 		} else if applied = results[0]; applied.result.Error != "" {
@@ -327,7 +335,7 @@ func (s *session) attemptTransfer(ctx context.Context, id string, selected lane,
 	s.reportEffect(result, OutcomeCopied)
 	if result.IsSuperseded || result.MissingVersion == applied.result.MissingVersion {
 		return errIncomplete
-	} else if s.forgetUnreadableVersion(id, applied.result.MissingVersion); result.MissingVersion != "" {
+	} else if s.forgetUnreadableVersion(id, applied.result.MissingVersion); result.MissingVersion != "" || result.PatternsFrom != "" {
 		return errHasMoreVersions
 	}
 	return nil
@@ -342,7 +350,7 @@ func (s *session) copyVersion(ctx context.Context, id string, applied *appliedSn
 		return result, fmt.Errorf("read the video: %w", err)
 	}
 	defer objects.Close()
-	trailer := &lazyReader{read: func() (*api.SnapshotList, error) { return s.readSnapshots(ctx, []string{id}) }}
+	trailer := &lazyReader{read: func() (*api.SnapshotList, error) { return s.readSnapshots(ctx, []string{id}, api.PatternsFromStart) }}
 	body, size := io.MultiReader(objects, trailer), int64(-1)
 	if applied.result.MissingBytes <= maxBufferedBytes {
 		if time.Since(applied.readAt) < maxSnapshotAge {

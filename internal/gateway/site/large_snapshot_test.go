@@ -2,7 +2,6 @@ package site
 
 import (
 	"context"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
-	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
 func listLongPatterns(count int) (patterns []string) {
@@ -84,12 +82,82 @@ func TestRefusedSnapshotStopsNoOtherTakedown(t *testing.T) {
 	require.True(t, isOtherDeleted)
 }
 
-func TestSnapshotOfManyVersionsWithManyPatternsFitsARequest(t *testing.T) {
-	snapshot, patterns := &catalog.Snapshot{}, listLongPatterns(3500)
-	for range 20 {
-		snapshot.Versions = append(snapshot.Versions, videostate.SnapshotVersion{Patterns: patterns})
+// replacePatterns gives the version of each index patternCount patterns of its own, in one edit for each.
+func replacePatterns(s *simulation, site *modelSite, id, prefix string, patternCount int) {
+	for index := range s.uploads[id] {
+		require.NoError(s, site.catalog.EditFiles(s.Context(), id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
+			files.Versions[index].Patterns = nil
+			for patternIndex := range patternCount {
+				files.Versions[index].Patterns = append(files.Versions[index].Patterns, fmt.Sprintf("%s/%d/%0380d", prefix, index, patternIndex))
+			}
+			return nil
+		}))
 	}
-	if byteCount := base64.StdEncoding.EncodedLen(len(encodeSnapshot(snapshot).State)); byteCount > MaxSnapshotListBytes {
-		t.Skipf("known issue large_snapshot_stops_mirror: the snapshot has %d bytes, expected at most %d", byteCount, MaxSnapshotListBytes)
+}
+
+// describeFiles returns the checksum of each version's patterns by the index of its upload, and that of the hides at -1.
+func describeFiles(s *simulation, site *modelSite, id string) map[int]uint64 {
+	state, err := site.catalog.GetVideoState(s.Context(), id)
+	require.NoError(s, err)
+	checksums := map[int]uint64{-1: catalog.ChecksumPatterns([]string{fmt.Sprint(state.DenyList.Entries)})}
+	for _, version := range state.Versions {
+		checksums[s.findUpload(&version.Record)] = catalog.ChecksumPatterns(version.Patterns)
 	}
+	return checksums
+}
+
+func uploadVersions(s *simulation, id string, count int) {
+	for range count {
+		_, err := s.writeRandomly(s.primary, id, "upload")
+		require.NoError(s, err)
+	}
+}
+
+func TestChangeOfFilesThatExceedsATransactionIsMirrored(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 1)
+		const id = "video-0"
+		uploadVersions(s, id, 1)
+		runMirror(t, mirror)
+		replacePatterns(s, s.primary, id, "public", 1000)
+		require.NoError(t, s.primary.catalog.HideFiles(t.Context(), id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
+			return files.DenyList.Hide(listLongPatterns(1800), false)
+		}))
+		runMirror(t, mirror)
+		require.Equal(t, describeFiles(s, s.primary, id), describeFiles(s, s.standby, id))
+	})
+}
+
+// The sizes are scaled down: the patterns have 48 KB, a snapshot 8 KB of them, and a request at most 24 KiB.
+func TestPatternsThatExceedARequestAreMirroredAndMerged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, mirror := startLibrary(t, 1)
+		const id = "video-0"
+		for _, site := range []*modelSite{s.primary, s.standby} {
+			limited := http.NewServeMux()
+			limited.Handle("/", http.MaxBytesHandler(site.mux, 24<<10))
+			site.mux, site.patternLimitBytes = limited, 6<<10
+		}
+		uploadVersions(s, id, 11)
+		for _, prefix := range []string{"copied", "replaced"} {
+			replacePatterns(s, s.primary, id, prefix, 10)
+			runMirror(t, mirror)
+			require.Equal(t, describeFiles(s, s.primary, id), describeFiles(s, s.standby, id), prefix)
+		}
+
+		s.promoteStandby()
+		uploadVersions(s, id, 6)
+		replacePatterns(s, s.primary, id, "merged", 10)
+		expected := describeFiles(s, s.primary, id)
+		mirror.Source, mirror.Target = mirror.Target, mirror.Source
+		runMirror(t, mirror)
+		require.Equal(t, expected, describeFiles(s, s.standby, id))
+
+		_, err := s.writeRandomly(s.standby, id, "delete")
+		require.NoError(t, err)
+		runMirror(t, mirror)
+		require.Equal(t, "absent", s.describeVideo(s.primary, id))
+	})
 }

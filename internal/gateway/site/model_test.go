@@ -367,13 +367,23 @@ func (s *simulation) stop() {
 }
 
 func TestSeededSchedulesWithFailovers(t *testing.T) {
-	for seed := range uint64(*scheduleCount) {
+	runSchedules(t, *scheduleCount, 0)
+}
+
+// Each snapshot has the patterns of one version.
+func TestSeededSchedulesWithOmittedPatterns(t *testing.T) {
+	runSchedules(t, *scheduleCount/3, 1)
+}
+
+func runSchedules(t *testing.T, count, patternLimitBytes int) {
+	for seed := range uint64(count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s, processCount := newSimulation(t, seed, videoIDs), 1+seed%2
 				defer s.stop()
 				s.primary.staggersSnapshots, s.standby.staggersSnapshots = true, true
+				s.primary.patternLimitBytes, s.standby.patternLimitBytes = patternLimitBytes, patternLimitBytes
 				s.maxPendingCount = int(seed / 2 % 2)
 				s.runWrites(8, processCount)
 				s.startMirrors(processCount)

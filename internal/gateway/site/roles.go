@@ -41,6 +41,8 @@ type Server struct {
 	GetSigningKeys func() signing.Keys
 
 	progressReads singleflight.Group
+	// patternLimitBytes, unless 0, replaces maxSnapshotPatternBytes in tests.
+	patternLimitBytes int
 }
 
 // GetSite implements GET /v1/site.

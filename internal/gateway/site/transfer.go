@@ -29,9 +29,11 @@ import (
 )
 
 const (
-	// MaxSnapshotListBytes allows for the largest deny list and patterns of one video.
+	// MaxSnapshotListBytes allows for the largest deny list of one video, and for maxSnapshotPatternBytes.
 	MaxSnapshotListBytes = 16 << 20
-	maxHeaderBytes       = 256 << 20
+	// With the parameter patterns_from, a snapshot has the patterns of no further version once they reach maxSnapshotPatternBytes.
+	maxSnapshotPatternBytes = 2 << 20
+	maxHeaderBytes          = 256 << 20
 	// The objects of a smaller version need no spool file.
 	maxUnspooledBytes = 256 << 10
 	checksumBytes     = 8
@@ -89,6 +91,18 @@ func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request)
 	if len(ids) > api.MaxSnapshotCount {
 		return api.NewProblem(http.StatusBadRequest, "the query has %d IDs, expected at most %d", len(ids), api.MaxSnapshotCount)
 	}
+	patternsFrom := request.URL.Query().Get("patterns_from")
+	firstVersion, err := video.ParseVersion(patternsFrom)
+	if err != nil && patternsFrom != "" && patternsFrom != api.PatternsFromStart {
+		return api.NewProblem(http.StatusBadRequest, "patterns_from: %s", err)
+	}
+	encodeLimited := func(snapshot catalog.Snapshot) api.Snapshot {
+		if patternsFrom != "" {
+			snapshot.Versions = slices.Clone(snapshot.Versions) // The query may repeat an ID.
+			snapshot.LimitPatterns(firstVersion, cmp.Or(s.patternLimitBytes, maxSnapshotPatternBytes))
+		}
+		return encodeSnapshot(&snapshot)
+	}
 	list := api.SnapshotList{Snapshots: make([]api.Snapshot, len(ids))}
 	for index, id := range ids {
 		if list.Snapshots[index].ID = id; video.ValidateID(id) != nil {
@@ -99,14 +113,14 @@ func (s *Server) GetSnapshots(writer http.ResponseWriter, request *http.Request)
 	var lookups sync.WaitGroup
 	for index, id := range ids {
 		if position := slices.IndexFunc(batch, func(snapshot *catalog.Snapshot) bool { return snapshot.ID == id }); position >= 0 {
-			list.Snapshots[index] = encodeSnapshot(batch[position])
+			list.Snapshots[index] = encodeLimited(*batch[position])
 			continue
 		}
 		lookups.Go(func() {
 			if single, err := s.catalog.GetSnapshots(ctx, []string{id}); err != nil {
 				list.Snapshots[index].Error = err.Error()
 			} else {
-				list.Snapshots[index] = encodeSnapshot(single[0])
+				list.Snapshots[index] = encodeLimited(*single[0])
 			}
 		})
 	}
@@ -201,6 +215,9 @@ func newSnapshotResult(id string, applied catalog.MirrorResult) api.SnapshotResu
 	result := api.SnapshotResult{ID: id, IsChanged: applied.IsChanged, IsSuperseded: applied.IsSuperseded, Conflicts: applied.Conflicts}
 	if applied.Missing != nil {
 		result.MissingVersion, result.MissingBytes = applied.Missing.Version.String(), applied.Missing.FragmentBytes*video.DataFragments
+	}
+	if applied.MissingPatterns != nil {
+		result.PatternsFrom = applied.MissingPatterns.String()
 	}
 	return result
 }

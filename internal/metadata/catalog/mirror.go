@@ -79,8 +79,10 @@ type MirrorRequest struct {
 // MirrorResult is that of ApplySnapshot.
 type MirrorResult struct {
 	// Missing is the source's version whose bytes are needed next, or nil.
-	Missing   *videostate.SnapshotVersion
-	Conflicts []string
+	Missing *videostate.SnapshotVersion
+	// MissingPatterns is the source's version whose omitted patterns are needed next, or nil.
+	MissingPatterns *video.Version
+	Conflicts       []string
 	// IsSuperseded means that the request should be repeated with a new snapshot.
 	IsChanged, IsSuperseded bool
 	// IsCopyCommitted may be false after an error.
@@ -235,7 +237,7 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 		}
 	}
 	m.result.IsCopyCommitted = m.Copy != nil && m.state.HasVersion(m.Copy.Version)
-	if err := m.findMissing(ctx); err != nil {
+	if err := m.findMissing(ctx); err != nil || m.result.MissingPatterns != nil {
 		return err
 	} else if m.isMerged = m.IsMerge && m.result.Missing == nil; !m.isMerged && (m.IsMerge || m.Source.GetTakedownOrders() == videostate.TakedownOrders{}) {
 		return nil
@@ -243,15 +245,14 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 	return m.shard.update(ctx, m.prepareLastStep)
 }
 
-// applyFileSteps takes one step for a video, and up to three for an absent one.
+// applyFileSteps takes one step for a video unless its change is large, and up to three for an absent one.
 func (m *mirroring) applyFileSteps(ctx context.Context) error {
 	for isConverged := false; !isConverged; {
 		if err := m.shard.update(ctx, func(ctx context.Context) (next *change, err error) {
-			if next, err = m.prepareFileStep(ctx); errors.Is(err, errNoCurrentVersion) {
+			m.result.MissingPatterns = nil
+			if next, isConverged, err = m.prepareFileStep(ctx); errors.Is(err, errNoCurrentVersion) {
 				next, err = m.prepareRestrictionsOfAbsentVideo(ctx)
 				isConverged = next == nil
-			} else {
-				isConverged = true
 			}
 			return next, err
 		}); err != nil {
@@ -510,46 +511,6 @@ func (m *mirroring) prepareRestoredTakedowns(ctx context.Context) (*change, erro
 		return isChanged, ""
 	})
 	if err != nil || next == nil {
-		return nil, err
-	}
-	return m.addGuard(ctx, next, guard), nil
-}
-
-// prepareFileStep copies the deny list and the patterns of all versions in one transaction.
-func (m *mirroring) prepareFileStep(ctx context.Context) (*change, error) {
-	files, conditions, err := m.readFileEdit(ctx, m.id, video.Precondition{})
-	if errors.Is(err, kv.ErrNotFound) {
-		return nil, errNoCurrentVersion
-	} else if err != nil {
-		return nil, err
-	}
-	guard, site, err := m.prepareGuard(ctx)
-	if err != nil {
-		return nil, err
-	}
-	target, err := m.resolveTarget(ctx, site)
-	if err != nil || target.IsUnknown() {
-		return nil, err
-	}
-	isEqual := slices.EqualFunc(files.DenyList.Entries, target.DenyList.Entries, func(a, b video.DenyEntry) bool {
-		return a.Pattern == b.Pattern && slices.Equal(a.Exceptions, b.Exceptions)
-	})
-	files.DenyList.Entries, files.DenyList.IsIncomplete = target.DenyList.Entries, target.DenyList.IsIncomplete || target.DenyList.Sequence == 0 && files.DenyList.IsIncomplete
-	removesHides := !isEqual && len(files.Versions[0].GetDenyList().Entries) > 0
-	for index := range files.Versions {
-		version, patterns := &files.Versions[index], files.Versions[index].Patterns
-		if mirrored := target.FindVersion(version.Record.Version); mirrored != nil {
-			patterns = mirrored.Patterns
-		} else if removesHides { // The source could not copy the entries that it has removed into these patterns.
-			patterns = nil
-		}
-		isEqual, version.Patterns = isEqual && slices.Equal(patterns, version.Patterns), patterns
-	}
-	if isEqual {
-		return nil, nil
-	}
-	next, _, err := m.prepareFileChange(ctx, m.id, files, conditions)
-	if err != nil {
 		return nil, err
 	}
 	return m.addGuard(ctx, next, guard), nil

@@ -60,7 +60,7 @@ func NewBase(s *Snapshot) Base {
 		base.Current, base.CurrentOrder = s.Current.Version, s.Current.GetCommitOrder()
 	}
 	for _, version := range s.Versions {
-		base.Versions = append(base.Versions, BaseVersion{Version: version.Version, PatternHash: hashPatterns(version.Patterns), IsTrashed: s.IsTrashed(&version)})
+		base.Versions = append(base.Versions, BaseVersion{Version: version.Version, PatternHash: version.getPatternHash(), IsTrashed: s.IsTrashed(&version)})
 	}
 	return base
 }
@@ -117,7 +117,7 @@ func (b *Base) FindWrites(s *Snapshot) Writes {
 	}
 	for _, shared := range b.Versions {
 		if version := s.FindVersion(shared.Version); version != nil {
-			writes.HasFiles = writes.HasFiles || hashPatterns(version.Patterns) != shared.PatternHash
+			writes.HasFiles = writes.HasFiles || version.getPatternHash() != shared.PatternHash
 		} else if s.HasRemovedEarly(shared.Version) {
 			writes.Purged = append(writes.Purged, shared.Version)
 		}

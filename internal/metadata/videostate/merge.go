@@ -157,9 +157,10 @@ func (m *merger) mergeVersions() {
 			ours.Availability = theirs.Availability
 		}
 		switch {
+		case theirs.HasPatterns(ours.Patterns):
 		case shared == nil || hashPatterns(ours.Patterns) == shared.PatternHash:
-			ours.Patterns = theirs.Patterns
-		case hashPatterns(theirs.Patterns) != shared.PatternHash && !slices.Equal(ours.Patterns, theirs.Patterns):
+			ours.Patterns, ours.OmittedPatternHash = theirs.Patterns, theirs.OmittedPatternHash
+		case theirs.getPatternHash() != shared.PatternHash:
 			m.addConflict("both sites have changed the public files; those of this site stay")
 		}
 		m.merged.Versions = append(m.merged.Versions, ours)

@@ -1,6 +1,7 @@
 package videostate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type Snapshot struct {
 	TrashEntry video.Version `cbor:"13,keyasint,omitzero"`
 	// ExpiredSinceCommit has those of Expired whose removal has followed the last commit of Current.
 	ExpiredSinceCommit []video.Version `cbor:"14,keyasint,omitempty"`
+	// PatternStartIndex is the index in Versions from which LimitPatterns has kept patterns.
+	PatternStartIndex int `cbor:"15,keyasint,omitempty"`
 }
 
 // SnapshotVersion has the patterns of a version's public files, and what its copy needs.
@@ -51,8 +54,44 @@ type SnapshotVersion struct {
 	IsTrashed     bool      `cbor:"9,keyasint,omitempty"`
 	// RepeatedAt is that of its Deletion. v0.8.0 omits it.
 	RepeatedAt time.Time `cbor:"10,keyasint,omitzero"`
+	// OmittedPatternHash is 0 unless LimitPatterns has removed Patterns.
+	OmittedPatternHash uint64 `cbor:"11,keyasint,omitempty"`
 	// IsConflicting is set by Merge: the receiver is to store the version even in its trash, and even if it has removed it before.
 	IsConflicting bool `cbor:"-"`
+}
+
+func (v *SnapshotVersion) getPatternHash() uint64 {
+	return cmp.Or(v.OmittedPatternHash, hashPatterns(v.Patterns))
+}
+
+// HasPatterns reports whether the sender's patterns, which the snapshot may omit, equal patterns.
+func (v *SnapshotVersion) HasPatterns(patterns []string) bool {
+	if v.OmittedPatternHash != 0 {
+		return v.OmittedPatternHash == hashPatterns(patterns)
+	}
+	return slices.Equal(v.Patterns, patterns)
+}
+
+// CountPatternBytes returns the approximate encoded size of patterns.
+func CountPatternBytes(patterns []string) (byteCount int) {
+	for _, pattern := range patterns {
+		byteCount += len(pattern) + 1
+	}
+	return byteCount
+}
+
+// LimitPatterns keeps the patterns of the versions from first, or from index 0 if that is absent, until they
+// reach maxBytes. It replaces all others by their hashes.
+func (s *Snapshot) LimitPatterns(first video.Version, maxBytes int) {
+	s.PatternStartIndex = max(0, slices.IndexFunc(s.Versions, func(version SnapshotVersion) bool { return version.Version == first }))
+	byteCount := 0
+	for index := range s.Versions {
+		if version := &s.Versions[index]; index >= s.PatternStartIndex && byteCount < maxBytes {
+			byteCount += CountPatternBytes(version.Patterns)
+		} else {
+			version.Patterns, version.OmittedPatternHash = nil, hashPatterns(version.Patterns)
+		}
+	}
 }
 
 // FindVersion returns the sibling of version, or nil.
