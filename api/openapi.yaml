@@ -292,6 +292,10 @@ paths:
       summary: Read the state of videos for another site
       parameters:
         - {name: id, in: query, schema: {type: array, maxItems: 32, items: {type: string}}}
+        - name: patterns_from
+          in: query
+          description: Limits the patterns of each snapshot to about 2 MiB. It is `start`, or the `patterns_from` of the receiver's result.
+          schema: {type: string}
       responses:
         "200":
           description: The result.
@@ -669,6 +673,10 @@ paths:
                       orders:
                         type: object
                         description: Decimal numbers that increase with each change of their kind.
+                        properties: {delete: {type: string}, availability: {type: string}, hides: {type: string}}
+                      mirrored_orders:
+                        type: object
+                        description: The orders that another site has for the takedowns which a mirror has applied, unless they have changed since.
                         properties: {delete: {type: string}, availability: {type: string}, hides: {type: string}}
                       delete_restored: {type: boolean, description: Only a restore has deleted the video.}
         default: {$ref: "#/components/responses/Problem"}
@@ -1348,6 +1356,7 @@ components:
         id: {type: string}
         changed: {type: boolean}
         superseded: {type: boolean}
+        patterns_from: {type: string}
         missing_version: {type: string}
         missing_bytes: {type: integer, format: int64}
         conflicts: {type: array, items: {type: string}}

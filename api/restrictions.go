@@ -52,6 +52,8 @@ type StoredRestrictions struct {
 	// TrashedVersions has the SHA-256 of each version in the trash.
 	TrashedVersions map[string]string `json:"trashed_versions,omitempty"`
 	Orders          RestrictionOrders `json:"orders,omitzero"`
+	// MirroredOrders has another site's order of each takedown that a mirror has applied, and that has not changed since.
+	MirroredOrders RestrictionOrders `json:"mirrored_orders,omitzero"`
 	// IsDeleteRestored means that only a restore has deleted the video.
 	IsDeleteRestored bool `json:"delete_restored,omitempty"`
 }

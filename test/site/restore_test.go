@@ -42,3 +42,40 @@ func TestRepeatedRestoreAfterPurgeAndFailover(t *testing.T) {
 	restoreExport(standby)
 	require.Nil(t, must(standby.client.GetVideo(t.Context(), "undeleted")).Availability)
 }
+
+func TestExportFromAPromotedStandbyRepeatsOnlyNewTakedowns(t *testing.T) {
+	t.Parallel()
+	primary, standby := startSites(t, localcluster.Config{})
+	restored, backend := startSite(t, localcluster.Config{StorageNodes: 12}), s3mem.New()
+	require.NoError(t, backend.CreateBucket("archive"))
+	server := httptest.NewServer(gofakes3.New(backend).Server())
+	t.Cleanup(server.Close)
+	restoreExport := func(source *site) {
+		source.requireCommand("mirror", "--to=s3://archive/export", "--take-over", "--endpoint="+server.URL)
+		restored.requireCommand("import", "s3://archive/export", "--endpoint="+server.URL)
+	}
+	ids := []string{"unchanged", "deleted-again-by-primary", "deleted-again-by-standby"}
+	for _, id := range ids {
+		must(primary.client.Upload(t.Context(), id, bytes.NewReader([]byte(id)), int64(len(id)), client.UploadOptions{SegmentBytes: 1000}))
+	}
+	primary.requireCommand(standby.listMirrorArguments()...)
+	restoreExport(primary)
+	for _, id := range ids {
+		primary.requireCommand("delete", id)
+	}
+	restoreExport(primary)
+	for _, id := range ids {
+		restored.requireCommand("undelete", id)
+	}
+	primary.requireCommand("undelete", ids[1])
+	primary.requireCommand("delete", ids[1])
+	primary.requireCommand(standby.listMirrorArguments()...)
+	standby.requireCommand("site", "promote")
+	standby.requireCommand("undelete", ids[2])
+	standby.requireCommand("delete", ids[2])
+	restoreExport(standby)
+	for index, id := range ids {
+		_, err := restored.client.GetVideo(t.Context(), id)
+		require.Equal(t, index == 0, err == nil, "%s: %v", id, err)
+	}
+}

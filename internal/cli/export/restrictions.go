@@ -51,8 +51,25 @@ func (r *record) restrictAvailability(other video.Availability) {
 	r.Period, r.IsWithdrawn = api.Period(availability.Period), availability.IsWithdrawn
 }
 
+// keepOrders gives stored the orders of r, which may be nil, for the takedowns that r has from another site. A restore would take other orders for new takedowns.
+func (r *record) keepOrders(stored *api.StoredRestrictions) {
+	if r == nil {
+		return
+	}
+	selectOrder := func(recorded, mirrored, own uint64) uint64 {
+		if recorded != 0 && recorded == mirrored {
+			return recorded
+		}
+		return own
+	}
+	stored.Orders.Delete = selectOrder(r.Orders.Delete, stored.MirroredOrders.Delete, stored.Orders.Delete)
+	stored.Orders.Availability = selectOrder(r.Orders.Availability, stored.MirroredOrders.Availability, stored.Orders.Availability)
+	stored.Orders.Hides = selectOrder(r.Orders.Hides, stored.MirroredOrders.Hides, stored.Orders.Hides)
+}
+
 // addRestrictions takes those of the ID in the cluster. PublicPatterns select no file that was hidden before.
 func (r *record) addRestrictions(stored *api.StoredRestrictions) {
+	r.keepOrders(stored)
 	r.recordPurges(r, stored)
 	isRemoved := len(stored.Versions) > 0 && !slices.Contains(stored.Versions, r.Version)
 	r.restrictAvailability(video.Availability{Period: video.Period(stored.Period), IsWithdrawn: stored.IsWithdrawn || isRemoved})

@@ -90,6 +90,7 @@ func (e *exporter) buildRecord(ctx context.Context, settings *api.VideoSettings,
 	if err != nil && !errors.Is(err, errInvalidObject) {
 		return nil, err
 	}
+	previous.keepOrders(&stored)
 	next := &record{VideoSettings: *settings, Directory: formatDirectory(settings), Orders: stored.Orders, ClusterID: e.clusterID}
 	next.inheritHistory(previous, &stored)
 	return next, nil
@@ -182,6 +183,7 @@ func (e *exporter) updateDeletion(ctx context.Context, id string, restrictions *
 		return outcomeFailed, err
 	}
 	next := *cmp.Or(previous, &record{VideoSettings: api.VideoSettings{ID: id}, DeletedAt: time.Now().UTC().Truncate(time.Second)})
+	previous.keepOrders(restrictions)
 	next.Orders = restrictions.Orders
 	if next.IsWithdrawn, next.Period, next.Hides = restrictions.IsWithdrawn, restrictions.Period, restrictions.Hides; reflect.DeepEqual(&next, previous) {
 		return outcomeUnchanged, nil

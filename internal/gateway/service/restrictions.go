@@ -13,7 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/videostate"
 )
 
-// GetRestrictions describes the takedowns of id from one lookup.
+// GetRestrictions describes the takedowns of id at one revision.
 func (s *Service) GetRestrictions(ctx context.Context, id string) (*api.StoredRestrictions, error) {
 	state, err := s.Catalog.GetVideoState(ctx, id)
 	if err != nil {
@@ -26,6 +26,11 @@ func (s *Service) GetRestrictions(ctx context.Context, id string) (*api.StoredRe
 		Restored: api.RestoreState(state.GetRestoredTakedowns().State),
 	}}
 	result.Orders = api.RestrictionOrders{Delete: state.GetLastOrder(), Availability: restrictions.AvailabilityOrder, Hides: restrictions.DenyList.ChangeOrder}
+	mirrored, err := s.Catalog.GetMirroredOrders(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	result.MirroredOrders = api.RestrictionOrders{Delete: mirrored.Deletion, Availability: mirrored.Availability, Hides: mirrored.DenyList}
 	result.IsDeleteRestored = state.IsDeleteRestored(s.Catalog.Now())
 	for _, record := range state.ListServedVersions() {
 		result.Versions = append(result.Versions, record.GetPublicVersion().String())

@@ -50,7 +50,7 @@ func (s *shard) startDivergence(ctx context.Context, stored *storedDivergence, s
 	stored.Divergence = videostate.Divergence{Epoch: site.BaseEpoch, Incarnation: site.BaseIncarnation, Base: videostate.NewBase(local)}
 	mirrored, revision, err := s.readMirroredOrders(ctx, local.ID)
 	if revision > 0 { // Otherwise the local orders stand in, which the mirror keeps at or above the source's.
-		stored.Base.Orders = mirrored
+		stored.Base.Orders = mirrored.TakedownOrders
 	}
 	return err
 }
@@ -120,16 +120,54 @@ func (m *mirroring) loadDivergence(ctx context.Context, site video.Site) (*video
 	return local, err
 }
 
-func (s *shard) readMirroredOrders(ctx context.Context, id string) (orders videostate.TakedownOrders, revision int64, err error) {
+// mirroredOrders is the value of MirroredOrdersPrefix. It has the orders of the last applied snapshot.
+type mirroredOrders struct {
+	videostate.TakedownOrders
+	// Source and Local are both sites' orders of the same takedowns. A merge keeps them, because its result has local takedowns too.
+	Source videostate.TakedownOrders `cbor:"20,keyasint,omitzero"`
+	Local  videostate.TakedownOrders `cbor:"21,keyasint,omitzero"`
+}
+
+func (s *shard) readMirroredOrders(ctx context.Context, id string) (orders mirroredOrders, revision int64, err error) {
 	revision, err = s.ReadValue(ctx, schema.MirroredOrdersPrefix+id, &orders)
 	return orders, revision, err
 }
 
+// GetMirroredOrders returns the other site's orders of those takedowns of state that the mirror has applied last. The others are 0.
+func (c *Catalog) GetMirroredOrders(ctx context.Context, state *VideoState) (orders videostate.TakedownOrders, _ error) {
+	local := state.newSnapshot(c.Now()).GetTakedownOrders()
+	if local == orders {
+		return orders, nil
+	}
+	stored, _, err := c.getShard(state.ID).readMirroredOrders(ctx, state.ID)
+	if local.Deletion == stored.Local.Deletion {
+		orders.Deletion = stored.Source.Deletion
+	}
+	if local.Availability == stored.Local.Availability {
+		orders.Availability = stored.Source.Availability
+	}
+	if local.DenyList == stored.Local.DenyList {
+		orders.DenyList = stored.Source.DenyList
+	}
+	return orders, err
+}
+
 // prepareMirroredOrders returns the operation that stores the orders of the source's takedowns, unless they are stored.
 func (m *mirroring) prepareMirroredOrders(ctx context.Context) ([]clientv3.Op, error) {
-	orders := m.Source.GetTakedownOrders()
-	if stored, _, err := m.shard.readMirroredOrders(ctx, m.id); err != nil || stored == orders {
+	stored, _, err := m.shard.readMirroredOrders(ctx, m.id)
+	if err != nil {
 		return nil, err
+	}
+	orders := stored
+	if orders.TakedownOrders = m.Source.GetTakedownOrders(); !m.IsMerge {
+		state, err := m.GetVideoState(ctx, m.id)
+		if err != nil {
+			return nil, err
+		}
+		orders.Source, orders.Local = orders.TakedownOrders, state.newSnapshot(m.Now()).GetTakedownOrders()
+	}
+	if orders == stored {
+		return nil, nil
 	} else if recordsFacts, err := m.RecordsSiteFacts(ctx); err != nil || !recordsFacts { // A gateway of v0.8.0 would leave them outdated.
 		return nil, err
 	}
