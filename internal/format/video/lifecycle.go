@@ -78,6 +78,13 @@ type Deletion struct {
 	OtherActor Actor `cbor:"4,keyasint,omitzero"`
 	// ChangeOrder is that of the last such delete or restriction of the availability, or 0.
 	ChangeOrder uint64 `cbor:"5,keyasint,omitempty"`
+	// IsWithdrawalLocal means that no client has withdrawn the video, but another site has removed this version of it.
+	IsWithdrawalLocal bool `cbor:"6,keyasint,omitempty"`
+}
+
+// GetVideoAvailability returns Availability without a withdrawal that applies to this version alone.
+func (l *Lifecycle) GetVideoAvailability() Availability {
+	return Availability{Period: l.Availability.Period, IsWithdrawn: l.Availability.IsWithdrawn && !l.Deletion.IsWithdrawalLocal}
 }
 
 // AddDeletes returns d with the deletes of other as repetitions, unless they are earlier and have the same token.

@@ -34,6 +34,8 @@ type partition struct {
 	versions     map[*modelSite]map[string]map[int]string
 	purged       []video.Reference
 	expired      []video.Version
+	// withdrawn has, by ID, whether an upload to the site would inherit a withdrawal.
+	withdrawn map[*modelSite]map[string]bool
 }
 
 func (s *simulation) promoteStandby() *partition {
@@ -88,6 +90,7 @@ func (p *partition) write(writer *modelSite, id string, kinds ...string) {
 func (p *partition) recordStates() {
 	p.descriptions, p.currents = map[*modelSite]map[string]string{}, map[*modelSite]map[string]*video.Placement{}
 	p.versions = map[*modelSite]map[string]map[int]string{p.former: {}, p.promoted: {}}
+	p.withdrawn = map[*modelSite]map[string]bool{p.former: {}, p.promoted: {}}
 	for _, writer := range []*modelSite{p.former, p.promoted} {
 		p.descriptions[writer], p.currents[writer] = map[string]string{}, map[string]*video.Placement{}
 		for _, id := range p.ids {
@@ -95,6 +98,7 @@ func (p *partition) recordStates() {
 			p.currents[writer][id], _ = writer.catalog.GetVideo(p.Context(), id) // describeVideo has checked the error.
 			state, err := writer.catalog.GetVideoState(p.Context(), id)
 			require.NoError(p, err)
+			p.withdrawn[writer][id] = p.isWithdrawn(writer, id)
 			p.expired = append(p.expired, state.Expired...)
 			for version := range state.RemovalOrders {
 				if !hasSibling(state, version) && !slices.Contains(state.Expired, version) { // An operator may have published a sibling after an earlier conflict.
@@ -110,6 +114,7 @@ func (p *partition) checkFailback() {
 		p.logStep("merged %s: %s", id, p.describeVideo(p.promoted, id))
 		p.checkWrites(id)
 		p.checkTakedowns(id)
+		p.checkWithdrawalInTrash(id)
 		p.checkVersionsAreStored(id)
 		p.checkRetainedVersions(id)
 	}
@@ -215,6 +220,26 @@ func isInForce(writes []string, takedown string, reversals ...string) bool {
 		}
 	}
 	return false
+}
+
+func (p *partition) isWithdrawn(site *modelSite, id string) bool {
+	snapshots, err := site.catalog.GetSnapshots(p.Context(), []string{id})
+	require.NoError(p, err)
+	return snapshots[0].GetAvailability().IsWithdrawn
+}
+
+// checkWithdrawalInTrash requires that a deleted video stays withdrawn on both sites, unless a client may have released it later.
+func (p *partition) checkWithdrawalInTrash(id string) {
+	if p.describeVideo(p.promoted, id) != "absent" {
+		return
+	}
+	isRequired := p.withdrawn[p.former][id] && (p.withdrawn[p.promoted][id] || len(p.writes[p.promoted][id]) == 0)
+	for writer, writes := range p.writes {
+		isRequired = isRequired || p.withdrawn[writer][id] && isInForce(writes[id], "withdraw", "release")
+	}
+	if isRequired {
+		require.True(p, p.isWithdrawn(p.promoted, id) && p.isWithdrawn(p.former, id), "the merge has undone the withdrawal of deleted video %s", id)
+	}
 }
 
 func (p *partition) checkTakedowns(id string) {

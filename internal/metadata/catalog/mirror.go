@@ -145,7 +145,7 @@ func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
 			snapshot.Removed = append(snapshot.Removed, version.Version)
 			continue
 		} else if version.Deletion.DeletedAt.After(deletedAt) {
-			deletedAt, snapshot.Deleter, snapshot.DeletedAvailability = version.Deletion.DeletedAt, version.Deletion.Actor, version.Availability
+			deletedAt, snapshot.Deleter, snapshot.DeletedAvailability = version.Deletion.DeletedAt, version.Deletion.Actor, version.GetVideoAvailability()
 			if snapshot.DeletionOrder > version.GetMaxPlacementOrder() { // A later delete has found no video.
 				snapshot.Deleter = video.Actor{}
 			}
@@ -153,16 +153,16 @@ func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
 		listed := videostate.SnapshotVersion{
 			Version: version.Version, Patterns: version.Patterns, PatternOrder: version.PatternOrder, FirstCreatedAt: version.FirstCreatedAt, CreatedAt: version.CreatedAt,
 			CommitOrder: version.GetCommitOrder(), FragmentBytes: version.FragmentBytes, IsTrashed: !version.ExpiresAt.IsZero() && state.IsTrashed(&version.Record),
-			RepeatedAt: version.Deletion.RepeatedAt,
+			RepeatedAt: version.Deletion.RepeatedAt, IsWithdrawalLocal: version.Deletion.IsWithdrawalLocal,
 		}
 		if version.ExpiresAt.IsZero() || !version.Deletion.IsZero() {
-			listed.Availability = version.Availability
+			listed.Availability = version.GetVideoAvailability()
 		}
 		snapshot.Versions = append(snapshot.Versions, listed)
 	}
 	if snapshot.Current == nil {
 		restrictions := s.GetRestrictions(now)
-		snapshot.Deletion, snapshot.DeletedAvailability, snapshot.AvailabilityOrder = restrictions.Deletion, restrictions.Availability, restrictions.AvailabilityOrder
+		snapshot.Deletion, snapshot.DeletedAvailability, snapshot.AvailabilityOrder = restrictions.Deletion, s.getState().GetAvailability(now), restrictions.AvailabilityOrder
 		if entries := s.getState().ListTrashEntries(now); len(entries) > 0 {
 			snapshot.TrashEntry = entries[0].Version
 		}
@@ -207,6 +207,9 @@ type mirroring struct {
 // applySteps changes the files' rules before the current version, and again after it, because only a video has them.
 func (m *mirroring) applySteps(ctx context.Context) error {
 	getHistory(ctx).requiresRange = true
+	if err := m.addLocalWithdrawals(ctx); err != nil {
+		return err
+	}
 	needsFileStep := m.Source.HasFileRules() || m.Source.DenyList.Sequence > 0 || slices.ContainsFunc(m.Source.Versions, func(version videostate.SnapshotVersion) bool { return version.PatternOrder > 0 })
 	if needsFileStep = needsFileStep || m.Source.Current == nil || !m.Source.GetAvailability().IsZero(); needsFileStep {
 		if err := m.applyFileSteps(ctx); err != nil {
@@ -243,6 +246,20 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 		return nil
 	}
 	return m.shard.update(ctx, m.prepareLastStep)
+}
+
+// addLocalWithdrawals matters for a third site, which has neither removed such a version nor learned of its removal.
+func (m *mirroring) addLocalWithdrawals(ctx context.Context) error {
+	if !slices.ContainsFunc(m.Source.Versions, func(version videostate.SnapshotVersion) bool { return version.IsWithdrawalLocal }) {
+		return nil
+	}
+	state, err := m.shard.readAllVersions(ctx, m.id)
+	if err != nil {
+		return err
+	}
+	m.Source = new(*m.Source)
+	m.Source.AddLocalWithdrawals(&state.State)
+	return nil
 }
 
 // applyFileSteps takes one step for a video unless its change is large, and up to three for an absent one.

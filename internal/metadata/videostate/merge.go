@@ -115,7 +115,7 @@ func (m *merger) mergeAvailability() {
 	availability, theirs, local, former := *m.Divergence.Availability, m.Former.GetAvailability(), &m.localWrites, &m.formerWrites
 	switch {
 	case !former.HasAvailability && !former.HasVersion || availability.Equal(theirs):
-	case !local.HasAvailability && !local.HasVersion && !local.IsDeleted && m.Former.Current != nil:
+	case !local.HasAvailability && !local.HasVersion && !local.IsDeleted && (m.Former.Current != nil || m.Former.TrashEntry != video.Version{}):
 		availability = theirs
 	default:
 		if availability = availability.Intersect(theirs); m.merged.Current != nil {

@@ -89,6 +89,9 @@ func (a Mirror) apply(t *transition) error {
 			Restrict{Restrictions: a.Source.GetTrashRestrictions()}.restrictTrash(t)
 		}
 		if len(t.Changes) == 0 {
+			a.alignTrashAvailability(t)
+		}
+		if len(t.Changes) == 0 {
 			return a.alignTrashEntry(t)
 		}
 		return nil
@@ -126,18 +129,13 @@ func (Mirror) restrictCurrent(t *transition, availability video.Availability) {
 }
 
 // restrictTrash keeps an undelete from ending a restriction that the source has made since the local delete.
-// The record keeps its commit order, as with a change of its homes, so that it stays in the trash.
 func (a Mirror) restrictTrash(t *transition) {
 	for _, trashed := range t.Retained {
 		for _, version := range a.Source.Versions {
-			if trashed.Deletion.IsZero() || !t.IsTrashed(trashed) || !version.FirstCreatedAt.Equal(trashed.FirstCreatedAt) || !version.Availability.Restricts(trashed.Availability) {
+			if trashed.Deletion.IsZero() || !t.IsTrashed(trashed) || !version.FirstCreatedAt.Equal(trashed.FirstCreatedAt) || !version.Availability.Restricts(trashed.GetVideoAvailability()) {
 				continue
 			}
-			restricted := *trashed
-			restricted.Availability, restricted.Generation = trashed.Availability.Intersect(version.Availability), trashed.Generation+1
-			t.replaceRetained(restricted.Version, &restricted)
-			t.Markers, t.Homes = []video.Marker{NewRecordMarker(&restricted)}, restricted.Homes[:]
-			t.logChange(OperationAvailability, &restricted)
+			t.setEntryAvailability(trashed, trashed.Availability.Intersect(version.Availability), trashed.Deletion.IsWithdrawalLocal && !version.Availability.IsWithdrawn)
 			return
 		}
 	}

@@ -55,6 +55,35 @@ func (a Mirror) alignTrashEntry(t *transition) error {
 	return ReplaceTrashEntry{Entry: entries[0].Version, Successor: successor.Version}.apply(t)
 }
 
+// alignTrashAvailability ends the restrictions of the last entry that the source's entry of the same video lacks, which would
+// return to it after a switch. A version that the source does not have may be purged, so it stays withdrawn by itself.
+func (a Mirror) alignTrashAvailability(t *transition) {
+	entries, sourceEntry := t.ListTrashEntries(t.Now), a.Source.FindVersion(a.Source.TrashEntry)
+	if len(entries) == 0 || sourceEntry == nil || !sourceEntry.FirstCreatedAt.Equal(entries[0].FirstCreatedAt) {
+		return
+	}
+	entry, availability := entries[0], a.Source.DeletedAvailability
+	for _, version := range a.Source.Versions { // restrictTrash applies these.
+		if version.FirstCreatedAt.Equal(entry.FirstCreatedAt) {
+			availability = availability.Intersect(version.Availability)
+		}
+	}
+	listed := a.Source.FindVersion(entry.Version)
+	isLocal := entry.Availability.IsWithdrawn && !availability.IsWithdrawn && (listed == nil || listed.IsWithdrawalLocal || entry.Deletion.IsWithdrawalLocal)
+	if availability.IsWithdrawn = availability.IsWithdrawn || isLocal; !availability.Equal(entry.Availability) || isLocal != entry.Deletion.IsWithdrawalLocal {
+		t.setEntryAvailability(entry, availability, isLocal)
+	}
+}
+
+// setEntryAvailability keeps the commit order of entry, as a change of its homes does, so that it stays in the trash.
+func (t *transition) setEntryAvailability(entry *video.Record, availability video.Availability, isWithdrawalLocal bool) {
+	changed := *entry
+	changed.Availability, changed.Deletion.IsWithdrawalLocal, changed.Generation = availability, isWithdrawalLocal, entry.Generation+1
+	t.replaceRetained(changed.Version, &changed)
+	t.Markers, t.Homes = []video.Marker{NewRecordMarker(&changed)}, changed.Homes[:]
+	t.logChange(OperationAvailability, &changed)
+}
+
 // setDeletion makes record an entry of the trash, once TrashOrder covers it.
 func (a Mirror) setDeletion(t *transition, record *video.Record) {
 	record.Availability, record.LinkGaps = t.Current.Availability, t.Current.LinkGaps

@@ -51,6 +51,7 @@ func (a Restrict) restrictTrash(t *transition) {
 	for index, entry := range t.ListTrashEntries(t.Now) {
 		restricted, isForced := *entry, a.IsForced && index == 0
 		restricted.Availability, restricted.Deletion = a.restrictAvailability(entry), entry.Deletion.AddDeletes(a.Deletion)
+		restricted.Deletion.IsWithdrawalLocal = entry.Deletion.IsWithdrawalLocal && !a.Availability.IsWithdrawn
 		if restricted.Lifecycle == entry.Lifecycle && !isForced {
 			continue
 		}
@@ -65,7 +66,7 @@ func (a Restrict) restrictTrash(t *transition) {
 		} else if len(t.Changes) > 0 {
 			continue
 		}
-		if t.Homes = restricted.Homes[:]; restricted.Availability != entry.Availability || isForced {
+		if t.Homes = restricted.Homes[:]; restricted.GetVideoAvailability() != entry.GetVideoAvailability() || isForced {
 			t.logChange(OperationAvailability, &restricted)
 		} else {
 			t.logChange(OperationDelete, &restricted)

@@ -93,7 +93,7 @@ func (s *State) GetAvailability(now time.Time) video.Availability {
 	}
 	uncopied := s.Uncopied.GetAvailability(now, s.GetLastOrder())
 	if entries := s.ListTrashEntries(now); len(entries) > 0 {
-		return entries[0].Availability.Intersect(uncopied)
+		return entries[0].GetVideoAvailability().Intersect(uncopied)
 	} else if s.TrashOrder > 0 && now.Before(s.Held.ExpiresAt) {
 		return s.Held.Availability.Intersect(uncopied)
 	}
@@ -109,7 +109,7 @@ func (s *State) GetRestrictions(now time.Time) Restrictions {
 			restrictions.Undeleted = &s.Current.FirstCreatedAt
 		}
 	} else if entries := s.ListTrashEntries(now); len(entries) > 0 {
-		restrictions.Deletion = entries[0].Deletion
+		restrictions.Deletion, restrictions.Availability = entries[0].Deletion, restrictions.Availability.Intersect(entries[0].Availability)
 		restrictions.AvailabilityOrder = max(s.GetLastOrder(), entries[0].Deletion.ChangeOrder)
 	}
 	return restrictions

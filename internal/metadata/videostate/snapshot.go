@@ -56,6 +56,8 @@ type SnapshotVersion struct {
 	RepeatedAt time.Time `cbor:"10,keyasint,omitzero"`
 	// OmittedPatternHash is 0 unless LimitPatterns has removed Patterns.
 	OmittedPatternHash uint64 `cbor:"11,keyasint,omitempty"`
+	// IsWithdrawalLocal is that of its Deletion. Availability and DeletedAvailability lack that withdrawal.
+	IsWithdrawalLocal bool `cbor:"12,keyasint,omitempty"`
 	// IsConflicting is set by Merge: the receiver is to store the version even in its trash, and even if it has removed it before.
 	IsConflicting bool `cbor:"-"`
 }
@@ -100,6 +102,17 @@ func (s *Snapshot) FindVersion(version video.Version) *SnapshotVersion {
 		return &s.Versions[index]
 	}
 	return nil
+}
+
+// AddLocalWithdrawals withdraws the deleted video if receiver has a version that the sender has withdrawn by itself, unless the receiver has too.
+func (s *Snapshot) AddLocalWithdrawals(receiver *State) {
+	s.Versions = slices.Clone(s.Versions)
+	for index := range s.Versions {
+		version := &s.Versions[index]
+		if sibling := receiver.FindSibling(version.Version); version.IsWithdrawalLocal && sibling != nil && !sibling.Deletion.IsWithdrawalLocal {
+			version.Availability.IsWithdrawn, s.DeletedAvailability.IsWithdrawn = true, true
+		}
+	}
 }
 
 // findLastDeleted returns the version that the last delete has moved to the trash, or nil if that has found none.
