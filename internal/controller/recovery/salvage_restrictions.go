@@ -112,7 +112,7 @@ type lostHistory struct {
 	marked videostate.Restrictions
 	// lastDeleteOrder is the highest of both histories.
 	lastDeleteOrder uint64
-	// isDeleteUndone means that a client's undelete has followed the marked delete. The salvage still records that delete, because a rebuild drops the change log.
+	// isDeleteUndone means that a client's undelete has followed the marked delete. The salvage still records that delete.
 	isDeleteUndone bool
 }
 
@@ -165,9 +165,12 @@ func (h *lostHistory) getStateWithoutRestrictions() *catalog.VideoState {
 	return &state
 }
 
-// findLaterUndelete updates isUndeletedLater. Without an entry in the change log, the undelete may have preceded the lost delete, which then applies.
+// findLaterUndelete updates isUndeletedLater. Only the change log has the time of an undelete by v0.8.0. Without a time, the lost delete applies.
 func (s *Salvage) findLaterUndelete(ctx context.Context, state *catalog.VideoState) error {
 	if s.isUndeletedLater[state.ID] || s.evidence[state.ID].trashOrder <= state.GetLastOrder() || state.GetRestrictions(s.catalog.Now()).Undeleted == nil {
+		return nil
+	} else if state.GetCurrent().UndeletedAt > s.evidence[state.ID].trashOrder {
+		setEntry(&s.isUndeletedLater, state.ID, true)
 		return nil
 	}
 	const pageSize = 1000

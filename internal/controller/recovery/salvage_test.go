@@ -430,10 +430,6 @@ func TestSalvageKeepsAnUndeleteThatTheChangeLogHasLost(t *testing.T) {
 		f.runWrites("video", "undelete", 13, records)
 		f.recoverWithoutNodes(0, 0)
 		f.salvageAll()
-		if _, err := f.catalog.GetVideo(f.Context(), "video"); errors.Is(err, kv.ErrNotFound) {
-			f.checkSalvageCase("video", salvageCase{expected: "trash 2"}, records)
-			f.Skip("known issue salvage_repeats_undone_delete: the video is in the trash again")
-		}
 		f.checkSalvageCase("video", salvageCase{expected: "2"}, records)
 	})
 }

@@ -22,6 +22,8 @@ type Lifecycle struct {
 	LinkExceptions cbor.ByteString `cbor:"9,keyasint,omitempty"`
 	// RollbackOrder is the commit order of the video's last rollback since format level 6, or 0. Later versions inherit it.
 	RollbackOrder uint64 `cbor:"12,keyasint,omitempty"`
+	// UndeletedAt is the time of a client's last undelete of the video in Unix nanoseconds, or 0. Later versions inherit it.
+	UndeletedAt uint64 `cbor:"13,keyasint,omitempty"`
 	// Deletion is set while the record is in the trash as the version that was current.
 	Deletion Deletion `cbor:"3,keyasint,omitzero"`
 }

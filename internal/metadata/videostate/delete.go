@@ -84,6 +84,9 @@ func (a Undelete) apply(t *transition) error {
 	}
 	restored := *target
 	restored.Deletion, restored.ExpiresAt = video.Deletion{}, time.Time{}
+	if t.Actor != (video.Actor{}) { // A salvage has no actor.
+		restored.UndeletedAt = schema.EncodeTime(t.Now)
+	}
 	if t.TrashOrder > target.GetMaxPlacementOrder() { // A later delete may be that of another video.
 		restored.AddLinkGap(video.OrderRange{After: target.GetCommitOrder(), Last: t.TrashOrder})
 	}
