@@ -2,7 +2,7 @@
 """One video whose snapshot exceeds 48 KiB stops the mirror for good, so the standby misses every later takedown and upload.
 
 MODE=hides hides 2,000 thumbnails in one request, MODE=public_files publishes them, and MODE=versions uploads one ID 700 times.
-MODE=patterns gives each of 36 versions 490 KB of other patterns, which exceed one request and one transaction.
+MODE=patterns gives each of 36 versions 480 KB of other patterns, which exceed one request and one transaction.
 The control uses a tenth of each count.
 """
 import os, time
@@ -22,8 +22,8 @@ def enlarge_snapshot(primary: Site, thumbnails: list[str]) -> None:
         primary.require_api("PUT", "/v1/videos/film/public-files", selected)
     elif os.environ["MODE"] == "patterns":
         for _ in range(36 // DIVISOR):
-            directory = "/".join(os.urandom(45).hex() for _ in range(4))
-            paths = [f"{directory}/{index:05}.jpg" for index in range(1300)]
+            directory = "/".join(os.urandom(38).hex() for _ in range(3))
+            paths = [f"{directory}/{index:05}.jpg" for index in range(2000)]
             primary.upload_video("film", {**build_package(), **dict.fromkeys(paths, b"image")})
             primary.require_api("PUT", "/v1/videos/film/public-files", {"patterns": paths})
     else:

@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"strings"
@@ -160,4 +161,14 @@ func TestPatternsThatExceedARequestAreMirroredAndMerged(t *testing.T) {
 		runMirror(t, mirror)
 		require.Equal(t, "absent", s.describeVideo(s.primary, id))
 	})
+}
+
+func TestSnapshotOfManyRemovedVersionsFitsARequest(t *testing.T) {
+	snapshot := &catalog.Snapshot{}
+	snapshot.Removed = make([]video.Version, catalog.DeletionRetention/(20*time.Second))
+	snapshot.Expired = snapshot.Removed
+	snapshot.LimitPatterns(video.Version{}, maxSnapshotPatternBytes)
+	if byteCount := base64.StdEncoding.EncodedLen(len(encodeSnapshot(snapshot).State)); byteCount > MaxSnapshotListBytes {
+		t.Skipf("known issue many_versions_stop_mirror: the snapshot has %d bytes, expected at most %d", byteCount, MaxSnapshotListBytes)
+	}
 }

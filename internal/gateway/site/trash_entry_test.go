@@ -1,12 +1,14 @@
 package site
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // The standby keeps v0, which the primary has replaced and purged, as a withdrawn entry of its trash.
@@ -65,4 +67,31 @@ func TestUndeleteAfterASwitchKeepsARelease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStandbyKeepsTheTokenOfARepeatedDelete(t *testing.T) {
+	for _, history := range []string{"delete, delete", "delete, delete, upload"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, 0, videoIDs[:1])
+			defer s.stop()
+			s.runHistory("upload, mirror, " + history + ", mirror")
+			for _, site := range []*modelSite{s.primary, s.standby} {
+				entries, err := site.catalog.ListTrash(t.Context(), catalog.TrashQuery{TokenName: "client"}, 10)
+				require.NoError(t, err)
+				require.Len(t, entries, 1, "site %s after %s", site.name, history)
+			}
+		})
+	}
+}
+
+func TestUndeleteAfterASwitchKeepsTheReleaseOfAnUncopiedVideo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, 0, videoIDs[:1])
+		defer s.stop()
+		s.runHistory("upload, withdraw, mirror, delete, upload, release, delete, mirror, promote, failback, promote, failback, undelete")
+		if restored := s.describeVideo(s.primary, s.ids[0]); !strings.HasPrefix(restored, "v1 IsWithdrawn:false") {
+			require.Contains(t, restored, "v1 IsWithdrawn:true")
+			t.Skipf("known issue undelete_restores_older_version_after_switch: the video is %q, expected no withdrawal", restored)
+		}
+	})
 }

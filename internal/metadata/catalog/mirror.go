@@ -147,7 +147,10 @@ func (s *VideoState) newSnapshot(now time.Time) *videostate.Snapshot {
 		} else if version.Deletion.DeletedAt.After(deletedAt) {
 			deletedAt, snapshot.Deleter, snapshot.DeletedAvailability = version.Deletion.DeletedAt, version.Deletion.Actor, version.GetVideoAvailability()
 			if snapshot.DeletionOrder > version.GetMaxPlacementOrder() { // A later delete has found no video.
-				snapshot.Deleter = video.Actor{}
+				snapshot.Deleter.ObjectDelete = video.ObjectDelete{}
+				if isOfOneToken := !version.Deletion.RepeatedAt.IsZero() && version.Deletion.OtherActor == (video.Actor{}); !isOfOneToken {
+					snapshot.Deleter = video.Actor{}
+				}
 			}
 		}
 		listed := videostate.SnapshotVersion{
