@@ -19,3 +19,4 @@ or after a delete and an upload. A plain upload inherits the takedown.
 
 That delete cannot renew the value, because the catalog may lack the deny list. The rebuild now gives it the order of the last delete, unless a version or an erasure has followed it.
 Each rebuild derives this from the markers again. The value keeps its expiry. `TestDeleteDuringARebuildKeepsAnUncopiedAvailability` failed without the fix.
+A delete [after the pass](late_delete_in_rebuild_ends_restriction.md) needed another.

@@ -11,7 +11,7 @@ A superseded rollback is listed, and raises its version above the other replaced
 
 **Test.** The last 11 of `salvageCases`, and the script of this name.
 
-**Cost.** One scan of the change log for each undeleted video with a lost delete. If the log has lost the undelete, after 30 days or another rebuild, [the delete applies](salvage_repeats_undone_delete.md), because the order is then unknown.
+**Cost.** One scan of the change log for each undeleted video with a lost delete. [The record has the time too](salvage_repeats_undone_delete.md), because the log lasts only until a rebuild or for 30 days.
 
 **What failed.** Only skipping the delete passed until the test rebuilt the catalog again, which drops the change log: the next salvage deleted the video.
 Inferring the undelete from the absence of an earlier marker was rejected, because a missing marker would then undo a takedown. So was a real rollback before the upload: after an interruption it would supersede that upload.

@@ -3,6 +3,7 @@
 Open.
 
 **Symptom.** A version is uploaded and deleted between two runs of the mirror. An undelete on the promoted standby restores the previous version. The later one is in the trash of the former primary.
+If it is another video with the ID, and the previous one was withdrawn, that withdrawal also reaches it after a switch back.
 
 **Cause.** The mirror copies no bytes of a deleted video.
 
@@ -11,4 +12,4 @@ The first version also replaced an entry that the sender lacks. The failback the
 
 The copy of the bytes was not built. The mirror's route would have to serve a deleted video, which no route does, and a delete could then no longer end a transfer.
 
-**Test.** `TestUndeleteAfterASwitchRestoresTheLastVersion` is expected to fail.
+**Test.** `TestUndeleteAfterASwitchRestoresTheLastVersion` and `TestUndeleteAfterASwitchKeepsTheReleaseOfAnUncopiedVideo` are expected to fail.
