@@ -22,8 +22,8 @@ def enlarge_snapshot(primary: Site, thumbnails: list[str]) -> None:
         primary.require_api("PUT", "/v1/videos/film/public-files", selected)
     elif os.environ["MODE"] == "patterns":
         for _ in range(36 // DIVISOR):
-            directory = "/".join(os.urandom(38).hex() for _ in range(3))
-            paths = [f"{directory}/{index:05}.jpg" for index in range(2000)]
+            directory = "/".join(os.urandom(31).hex() for _ in range(3))
+            paths = [f"{directory}/{index:05}.jpg" for index in range(2400)]
             primary.upload_video("film", {**build_package(), **dict.fromkeys(paths, b"image")})
             primary.require_api("PUT", "/v1/videos/film/public-files", {"patterns": paths})
     else:
@@ -53,11 +53,11 @@ def run_schedule(sites: Sites) -> None:
         primary.stop_client("mirror")
         mirror = primary.start_client("mirror", *arguments)
     primary.stop_client("mirror")
-    primary.run_client("mirror", *primary.list_mirror_arguments(standby), timeout=300)
+    primary.run_client(*primary.list_mirror_arguments(standby), timeout=300)
     expected, mirrored = (site.require_api("GET", "/v1/videos/film/public-files")["patterns"] for site in (primary, standby))
-    check_condition(mirrored == expected, f"the standby has {len(mirrored)} public patterns, which differ from the primary's {len(expected)}")
+    check_condition(mirrored == expected, f"the standby has {len(mirrored)} public patterns, expected the primary's {len(expected)} with equal paths")
     primary.require_api("DELETE", "/v1/videos/film")
-    primary.run_client("mirror", *primary.list_mirror_arguments(standby))
+    primary.run_client(*primary.list_mirror_arguments(standby))
     check_condition("film" not in standby.list_ids(), "the standby has the large video, expected its delete")
 
 
