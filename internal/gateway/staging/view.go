@@ -66,7 +66,7 @@ func (v *view) findChange(key string) *Object {
 // isUndone reports whether change is a deletion that an undelete or a rollback has followed.
 func (v *view) isUndone(change *Object) bool {
 	precedesCommit := change.VideoOrder <= v.committed.OrderLimit || v.committed.OrderLimit == 0
-	isRolledBack := change.RollbackOrder < v.rollbackOrder && change.VideoVersion == v.committed.Version
+	isRolledBack := change.RollbackOrder < v.rollbackOrder && (change.VideoVersion == v.committed.Version || v.committed.OrderLimit == 0)
 	return change.VideoOrder > 0 && (change.VideoOrder <= v.undoneOrder || isRolledBack || change.VideoVersion != v.committed.Version && !precedesCommit)
 }
 
