@@ -191,7 +191,16 @@ func TestTakedownsReachTheRecordsOfDeletedAndUncopiedVideos(t *testing.T) {
 	f := startExportFixture(t)
 	f.upload("deleted", generateClip(1), client.UploadOptions{})
 	f.upload("replaced", generateClip(2), client.UploadOptions{})
-	f.mirror("2 copied")
+	tokenFlag := "--token=" + strings.TrimSpace(f.source.requireSuccess(t, "credentials", "token", "add", "exporter", "--scope=download"))
+	f.uploadPackage("deleted-before")
+	f.source.requireSuccess(t, "files", "hide", "deleted-before", "--pattern=stills")
+	f.source.requireSuccess(t, "delete", "deleted-before")
+	_, err := f.source.client.AddRestrictions(t.Context(), "only-hides", api.Restrictions{Hides: []api.HideEntry{{Pattern: "stills"}}})
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.Equal(collect, 0, f.source.runCommand(t, nil, "list", tokenFlag).exitCode)
+	}, waitTimeout, pollInterval)
+	f.mirror("2 copied", tokenFlag)
 	f.upload("replaced", generateClip(3), client.UploadOptions{})
 	f.source.requireSuccess(t, "withdraw", "deleted", "replaced")
 	f.source.requireSuccess(t, "delete", "deleted")
@@ -201,6 +210,9 @@ func TestTakedownsReachTheRecordsOfDeletedAndUncopiedVideos(t *testing.T) {
 	f.run(f.source, 1, "replaced: store s3://", "mirror", "verify", "--to=s3://archive/site")
 	f.run(f.target, 1, "it is missing or outdated in the export", "import", "s3://archive/site", "--reimport")
 	require.Equal(t, "deleted: withdrawn\nreplaced: withdrawn\n", f.target.requireSuccess(t, "availability", "deleted")+f.target.requireSuccess(t, "availability", "replaced"))
+	for _, id := range []string{"deleted-before", "only-hides"} {
+		require.Equal(t, []api.HideEntry{{Pattern: "stills"}}, f.getHides(f.target, id), id)
+	}
 }
 
 func TestExportKeepsOtherObjectsAndReportsMissingShards(t *testing.T) {

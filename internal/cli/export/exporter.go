@@ -157,6 +157,9 @@ func (e *exporter) compareNextVideos(ctx context.Context) error {
 		if err == nil {
 			err = e.adoptDeletions(ctx)
 		}
+		if err == nil {
+			err = e.exportDeletedIDs(ctx)
+		}
 		e.progress.IsComparing = err != nil
 		return err
 	}

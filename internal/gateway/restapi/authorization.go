@@ -27,7 +27,10 @@ var patternsByScope = map[credentials.Scope][]string{
 		"/v1/videos/{id}/availability", "/v1/videos/{id}/withdraw", "/v1/videos/{id}/publish", "/v1/videos/{id}/restrictions",
 		"/v1/buckets", "/v1/buckets/{bucket}/staged", "/v1/buckets/{bucket}/commit",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "/v1/buckets", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "GET /v1/videos/{id}/restrictions", "/v1/changes"},
+	credentials.ScopeDownload: {
+		"GET /v1/videos", "/v1/buckets", "/v1/search", "/v1/videos/{id}/source", "/v1/videos/{id}/settings", "GET /v1/videos/{id}/restrictions",
+		"/v1/changes", "/v1/mirror/deleted-ids",
+	},
 	credentials.ScopeDelete: {
 		"GET /v1/videos", "/v1/search", "DELETE /v1/videos/{id}", "/v1/videos/{id}/withdraw",
 		"GET /v1/videos/{id}/versions", "/v1/retained-versions", "/v1/trash", "/v1/videos/{id}/undelete", "/v1/changes", "/v1/buckets",
