@@ -17,7 +17,6 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 // An upload is the data file named by its ID, tusd's info file, a checkpoint file and, once
@@ -81,7 +80,7 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 	}
 	if err == nil {
 		s.renewExpiry(info.ID)
-		err = fsync.SyncPaths(s.formatPath(info.ID)+infoSuffix, s.config.Directory)
+		err = s.config.SyncPaths(s.formatPath(info.ID)+infoSuffix, s.config.Directory)
 	}
 	return &upload{Upload: created, store: s}, s.convertDiskError(err)
 }

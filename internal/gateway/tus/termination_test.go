@@ -5,7 +5,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,4 +49,23 @@ func TestTerminationCancelsIngest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTerminationIsDurable(t *testing.T) {
+	directory := t.TempDir()
+	var durableEntries atomic.Pointer[[]os.DirEntry]
+	handler, err := tus.New(t.Context(), tus.Config{Directory: directory, MaxUploadBytes: 5, SyncPaths: func(paths ...string) error {
+		entries, err := os.ReadDir(directory)
+		if slices.Contains(paths, directory) {
+			durableEntries.Store(&entries)
+		}
+		return err
+	}})
+	require.NoError(t, err)
+	f := &fixture{t: t, server: httptest.NewServer(handler)}
+	defer f.server.Close()
+	path := f.create("clip", 5).header.Get("Location")
+	require.NotEmpty(t, *durableEntries.Load())
+	require.Equal(t, http.StatusNoContent, f.send(http.MethodDelete, path, http.Header{}, "").status)
+	require.Empty(t, *durableEntries.Load())
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/spool"
+	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 // BasePath is where a gateway mounts the handler, behind its token check.
@@ -41,6 +42,8 @@ type Config struct {
 	ReadClock func() (now time.Time, isSynchronized bool)
 	// CheckSpace fails unless size more bytes fit in Directory. The default asks the file system.
 	CheckSpace func(size int64) error
+	// SyncPaths makes the creation and the termination of an upload durable. The default is fsync.SyncPaths.
+	SyncPaths func(paths ...string) error
 	// CheckPrecondition refuses the creation of a conditional upload that Ingest would refuse now.
 	CheckPrecondition func(ctx context.Context, id string, precondition video.Precondition) *api.Problem
 }
@@ -53,6 +56,9 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	}
 	if config.CheckSpace == nil {
 		config.CheckSpace = spool.Directory(config.Directory).CheckSpace
+	}
+	if config.SyncPaths == nil {
+		config.SyncPaths = fsync.SyncPaths
 	}
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err

@@ -122,7 +122,10 @@ func (u *upload) Terminate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return u.store.remove(info.ID)
+	if err := u.store.remove(info.ID); err != nil {
+		return err
+	}
+	return u.store.convertDiskError(u.store.config.SyncPaths(u.store.config.Directory))
 }
 
 // FinishUpload follows a WriteChunk that completed the upload. It keeps the data after a failure
