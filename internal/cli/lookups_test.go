@@ -79,3 +79,18 @@ func TestRollbackToANamedVersionIsConditional(t *testing.T) {
 		assert.NoError(t, json.NewEncoder(writer).Encode(api.VersionList{Versions: []api.Version{{Version: "current", Current: true}}}))
 	})))
 }
+
+func TestPurgeContinuesAfterAVersionThatIsGone(t *testing.T) {
+	gone, retained := strings.Repeat("a", 32), strings.Repeat("b", 32)
+	var isPurged atomic.Bool
+	err := (&PurgeCommand{ID: "pilot", Versions: []string{gone, retained}}).Run(t.Context(), connectWithoutRetries(t, func(writer http.ResponseWriter, request *http.Request) {
+		var purge api.Purge
+		if strings.Contains(request.URL.Path, retained) {
+			purge.PurgedCount = 1
+			isPurged.Store(true)
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(purge))
+	}))
+	require.ErrorContains(t, err, gone)
+	require.True(t, isPurged.Load())
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -121,15 +122,20 @@ func (c *PurgeCommand) purgeVersions(ctx context.Context, connection *client.Cli
 		return connection.PurgeVersions(ctx, c.ID, client.Precondition{})
 	}
 	total := &api.Purge{VideoID: c.ID}
+	var absentVersions []string // An interrupted command may have purged them.
 	for _, version := range c.Versions {
 		purge, err := connection.PurgeVersion(ctx, c.ID, version)
 		if err != nil {
 			return nil, err
 		}
 		if purge.PurgedCount == 0 {
-			return nil, fmt.Errorf("video %q has no version %s", c.ID, version)
+			absentVersions = append(absentVersions, version)
+			continue
 		}
 		total.PurgedCount, total.FreedBytes = total.PurgedCount+1, total.FreedBytes+purge.FreedBytes
+	}
+	if len(absentVersions) > 0 {
+		return nil, fmt.Errorf("video %q has no version %s (other versions purged: %d)", c.ID, strings.Join(absentVersions, ", "), total.PurgedCount)
 	}
 	return total, nil
 }
