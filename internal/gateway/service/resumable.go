@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"strings"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -33,6 +35,10 @@ func (s *Service) IngestResumable(ctx context.Context, upload ingest.Request, so
 	}
 	earlier, err := s.RunOnce(ctx, upload.ID, func() (err error) {
 		record, err = s.Ingest(ctx, upload, source, size)
+		if err != nil && ToProblem(err).Status == http.StatusConflict && strings.Contains(err.Error(), catalog.ErrStandby.Error()) {
+			// The 409 would end the upload, and be the result of its key after a promotion.
+			return api.NewProblem(http.StatusServiceUnavailable, "%s", catalog.ErrStandby)
+		}
 		return err
 	})
 	if earlier != nil {
