@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +17,8 @@ import (
 )
 
 const (
-	settleProcedure control.Procedure[settleRequest, settleResult] = "/vodstore.v1.Gateway/SettleS3Writes"
+	settleProcedure      control.Procedure[settleRequest, settleResult]           = "/vodstore.v1.Gateway/SettleS3Writes"
+	pendingFileProcedure control.Procedure[pendingFileRequest, pendingFileResult] = "/vodstore.v1.Gateway/HasPendingS3File"
 
 	// A gateway that is called for settleProcedure must answer each heartbeat within settleHeartbeatTimeout.
 	settleHeartbeatInterval = 250 * time.Millisecond
@@ -28,7 +31,14 @@ type settleRequest struct{ PathPrefix string }
 // settleResult has the error of staging.Store.SettleWrites, so that it differs from one of the call.
 type settleResult struct{ Failure string }
 
+type pendingFileRequest struct{ VideoID string }
+
+type pendingFileResult struct{ IsPending bool }
+
 func (g *gateway) handleSettleRequests(store *staging.Store) {
+	pendingFileProcedure.Handle(g.node.Mux, func(_ context.Context, request *pendingFileRequest) (*pendingFileResult, error) {
+		return &pendingFileResult{IsPending: store.HasPendingFile(request.VideoID)}, nil
+	})
 	settleProcedure.Handle(g.node.Mux, func(ctx context.Context, request *settleRequest) (*settleResult, error) {
 		if request.PathPrefix == "" {
 			return &settleResult{}, nil
@@ -39,11 +49,12 @@ func (g *gateway) handleSettleRequests(store *staging.Store) {
 	})
 }
 
-// settlePeerWrites skips the gateways that do not answer, because commits must outlast the loss of one.
-func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) error {
+// settlePeerWrites skips the gateways that do not answer.
+func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) (hasSilentPeer bool, err error) {
 	if err := g.registry.WaitUntilLoaded(ctx); err != nil {
-		return err
+		return false, err
 	}
+	var hasTimedOut atomic.Bool
 	var group errgroup.Group
 	for _, peer := range g.registry.Load().Nodes {
 		if peer.Role != cluster.RoleGateway || peer.Name == g.node.Name {
@@ -58,6 +69,7 @@ func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) error
 			}()
 			result, err := settleProcedure.Call(ctx, g.node.Client, peer.Address, &settleRequest{PathPrefix: pathPrefix})
 			if err != nil {
+				hasTimedOut.CompareAndSwap(false, ctx.Err() != nil)
 				g.node.Logger.Info("a commit does not wait for the S3 writes of a gateway", "gateway", peer.Name, "error", err)
 			} else if result.Failure != "" {
 				return api.NewProblem(http.StatusServiceUnavailable, "gateway %s has not finished the writes under %q: %s", peer.Name, pathPrefix, result.Failure)
@@ -65,7 +77,31 @@ func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) error
 			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return hasTimedOut.Load(), err
+}
+
+// mayPeerHaveFile skips a gateway that refuses the call, because the files of a process end with it.
+func (g *gateway) mayPeerHaveFile(ctx context.Context, videoID string) bool {
+	ctx, cancel := context.WithTimeout(ctx, settleHeartbeatTimeout)
+	defer cancel()
+	if g.registry.WaitUntilLoaded(ctx) != nil {
+		return false
+	}
+	var isPending atomic.Bool
+	var group sync.WaitGroup
+	for _, peer := range g.registry.Load().Nodes {
+		if peer.Role != cluster.RoleGateway || peer.Name == g.node.Name {
+			continue
+		}
+		group.Go(func() {
+			if result, err := pendingFileProcedure.Call(ctx, g.node.Client, peer.Address, &pendingFileRequest{VideoID: videoID}); err == nil && result.IsPending || err != nil && ctx.Err() != nil {
+				isPending.Store(true)
+			}
+		})
+	}
+	group.Wait()
+	return isPending.Load()
 }
 
 // waitUntilUnresponsive also returns when ctx ends.

@@ -17,5 +17,4 @@ The same tester saw the earlier of two waiting files win, because its commit fol
 
 **Rejected.** Recording the delete of every absent key, which would fill the change log and mark IDs as deleted that never existed.
 
-**Open** as `delete_of_absent_video_misses_waiting_file`: a delete through `/v1/` does not know the keys, so it stops no first upload of the ID. `TestEncoders/DeleteOfAWaitingFile/AbsentVideo` is expected to fail.
-The recorded delete would serve there too, but that route cannot tell that a write waits, so it would have to record every delete.
+A delete through `/v1/` has [its own entry](delete_of_absent_video_misses_waiting_file.md).

@@ -2,7 +2,9 @@ package s3_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -10,19 +12,25 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 const (
-	ffmpegHeaders = "User-Agent: Lavf/59.27.100\r\nConnection: close\r\n"
+	persistentHeaders = "User-Agent: Lavf/59.27.100\r\n"
+	ffmpegHeaders     = persistentHeaders + "Connection: close\r\n"
 	// wrongChecksum makes a PUT fail.
 	wrongChecksum = "X-Amz-Checksum-Crc32: AAAAAQ==\r\n"
 )
@@ -40,9 +48,16 @@ func TestEncoders(t *testing.T) {
 	t.Run("RunAfterAPipeline", h.testRunAfterAPipeline)
 	t.Run("Outage", h.testOutage)
 	t.Run("DeleteOfAWaitingFile", h.testDeleteOfAWaitingFile)
+	t.Run("DeleteOfAnUnreadFile", h.testDeleteOfAnUnreadFile)
 	t.Run("KilledGateway", h.testKilledGateway)
 	t.Run("DiscardBeforeRestart", h.testDiscardBeforeRestart)
 	t.Run("Demotion", h.testLossDuringDemotion)
+	t.Run("DemotionDuringTheLastChunk", h.testDemotionDuringTheLastChunk)
+	t.Run("FileBesideAPipeline", h.testFileBesideAPipeline)
+}
+
+func (h *harness) formatPut(key string, content []byte, headers string) []byte {
+	return fmt.Appendf(nil, "PUT /media/%s HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s", key, h.Token, len(content), headers, content)
 }
 
 // sendPut does not wait for the response.
@@ -50,7 +65,7 @@ func (h *harness) sendPut(t *testing.T, key string, content []byte, headers stri
 	connection, err := net.Dial("tcp", h.getS3Address())
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	_, err = fmt.Fprintf(connection, "PUT /media/%s HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s", key, h.Token, len(content), headers, content)
+	_, err = connection.Write(h.formatPut(key, content, headers))
 	require.NoError(t, err)
 	return connection
 }
@@ -267,63 +282,194 @@ func (h *harness) testPersistentConnection(t *testing.T) {
 	require.Len(t, listObjects(t, h.endpoints[1], "vod/persistent/"), len(expected))
 }
 
-// testRunAfterAPipeline sends a second encoding while the gateway has yet to read most requests of the first.
+// sendPipeline sends objects as an ffmpeg that exits while the gateway has yet to read most of its requests.
+func (h *harness) sendPipeline(t *testing.T, gatewayIndex int, prefix string, objects map[string][]byte) {
+	var requests []byte
+	for _, key := range append(slices.Repeat([]string{prefix + "empty"}, 30), slices.Sorted(maps.Keys(objects))...) {
+		requests = append(requests, h.formatPut(key, objects[key], persistentHeaders)...)
+	}
+	connection, err := net.Dial("tcp", strings.TrimPrefix(h.S3Endpoints[gatewayIndex], "http://"))
+	require.NoError(t, err)
+	_, err = connection.Write(requests)
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+}
+
+func buildSecondEncoding(prefix string) map[string][]byte {
+	objects := buildPackage(prefix, 3)
+	for _, name := range []string{"r/0.ts", "r/1.ts", "r/2.ts"} {
+		objects[prefix+name] = append(objects[prefix+name], "second"...)
+	}
+	return objects
+}
+
 func (h *harness) testRunAfterAPipeline(t *testing.T) {
-	for index, name := range []string{"SameGateway", "OtherGateway"} {
-		t.Run(name, func(t *testing.T) {
-			prefix := fmt.Sprintf("vod/pipelined%d/", index)
-			objects := buildPackage(prefix, 3)
-			keys := slices.Sorted(maps.Keys(objects))
-			var requests []byte
-			for _, key := range append(slices.Repeat([]string{prefix + "empty"}, 30), keys...) {
-				requests = fmt.Appendf(requests, "PUT /media/%s HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nUser-Agent: Lavf/59.27.100\r\nContent-Length: %d\r\n\r\n%s", key, h.Token, len(objects[key]), objects[key])
+	t.Run("SameGateway", func(t *testing.T) {
+		const prefix = "vod/pipelined/"
+		h.sendPipeline(t, 0, prefix, buildPackage(prefix, 3))
+		h.encodeObjects(t, buildSecondEncoding(prefix))
+		h.requirePublished(t, prefix, buildSecondEncoding(prefix))
+	})
+	t.Run("OtherGateway", h.testWriteDuringAPipeline)
+	t.Run("PausedGateway", func(t *testing.T) {
+		const prefix, key = "vod/paused/", "vod/paused/r/2.ts"
+		objects := buildPackage(prefix, 3)
+		require.NoError(t, h.Signal("gateway-1", syscall.SIGSTOP))
+		h.sendPipeline(t, 1, prefix, objects)
+		err := putObject(t, h.endpoints[0], key, []byte("later content"))
+		require.NoError(t, errors.Join(err, h.Signal("gateway-1", syscall.SIGCONT)))
+		if status, _ := sendRequest(t, http.MethodPut, h.S3Endpoints[0]+"/media/"+prefix+"_COMMIT", h.Token, nil); status == http.StatusOK {
+			if content, err := readObject(t, h.endpoints[0], key, minio.GetObjectOptions{}); err == nil && bytes.Equal(content, objects[key]) {
+				t.Skip("known issue pipeline_overwrites_run_on_other_gateway: the earlier write has won")
 			}
-			connection, err := net.Dial("tcp", strings.TrimPrefix(h.S3Endpoints[index], "http://"))
-			require.NoError(t, err)
-			_, err = connection.Write(requests)
-			require.NoError(t, err)
-			require.NoError(t, connection.Close())
-			for _, name := range []string{"r/0.ts", "r/1.ts", "r/2.ts"} {
-				objects[prefix+name] = append(objects[prefix+name], "second"...)
-			}
-			h.encodeObjects(t, objects)
-			if index > 0 {
-				h.requireCommitResult(t, prefix, http.StatusOK, "")
-				if _, source := sendRequest(t, http.MethodGet, h.Gateways[1]+"/v1/videos/pipelined1/source", h.Token, nil); !strings.Contains(source, string(objects[prefix+"r/2.ts"])) {
-					t.Skip("known issue pipeline_overwrites_run_on_other_gateway: the earlier encoding has won")
-				}
-			}
-			h.requirePublished(t, prefix, objects)
-		})
+		}
+	})
+}
+
+// beginPipeline returns a connection to the second gateway on which ffmpeg has pipelined requests. It ends within the last one.
+func (h *harness) beginPipeline(t *testing.T, prefix string, objects map[string][]byte) (finish func()) {
+	var requests []byte
+	for _, key := range []string{prefix + "empty", prefix + "master.m3u8", prefix + "r/0.ts", prefix + "r/1.ts", prefix + "r/2.ts", prefix + "r/index.m3u8"} {
+		requests = append(requests, h.formatPut(key, objects[key], persistentHeaders)...)
+	}
+	connection, err := net.Dial("tcp", strings.TrimPrefix(h.S3Endpoints[1], "http://"))
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	firstSegmentEnd := bytes.Index(requests, []byte("PUT /media/"+prefix+"r/1.ts"))
+	_, err = connection.Write(requests[:firstSegmentEnd-1])
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(listObjects(t, h.endpoints[0], prefix)) == 2 }, waitTimeout, 20*time.Millisecond)
+	return func() {
+		_, err = connection.Write(requests[firstSegmentEnd-1:])
+		require.NoError(t, errors.Join(err, connection.Close()))
 	}
 }
 
-// testDeleteOfAWaitingFile deletes through the second gateway while ffmpeg's files wait in the first.
+// testWriteDuringAPipeline stores all objects through the first gateway before the second has read the segments of a pipeline.
+func (h *harness) testWriteDuringAPipeline(t *testing.T) {
+	for name, test := range map[string]struct {
+		headers  string
+		isChange bool
+	}{"encoder": {ffmpegHeaders, true}, "other": {"", true}, "equal": {ffmpegHeaders, false}} {
+		prefix := "vod/overtaken-" + name + "/"
+		objects := buildPackage(prefix, 3)
+		finishPipeline := h.beginPipeline(t, prefix, objects)
+		if test.isChange {
+			objects = buildSecondEncoding(prefix)
+		}
+		for _, key := range slices.Sorted(maps.Keys(objects)) {
+			require.Equal(t, http.StatusOK, readStatus(t, h.sendPut(t, key, objects[key], test.headers)))
+		}
+		if finishPipeline(); test.isChange {
+			h.requireCommitResult(t, prefix, http.StatusConflict, prefix+"r/0.ts")
+			h.putObjects(t, objects)
+		}
+		h.requirePublished(t, prefix, objects)
+	}
+}
+
+// testFileBesideAPipeline writes a single file whose directory contains the prefix of another video.
+func (h *harness) testFileBesideAPipeline(t *testing.T) {
+	_, err := h.api.PutBucket(t.Context(), "flat", api.BucketSettings{Rules: []string{"{id}/", "{id}.mp4"}})
+	require.NoError(t, err)
+	sendRequests := func(requests []byte) *net.TCPConn {
+		connection, err := net.Dial("tcp", h.getS3Address())
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		_, err = connection.Write(bytes.ReplaceAll(requests, []byte("PUT /media/"), []byte("PUT /flat/")))
+		require.NoError(t, err)
+		return connection.(*net.TCPConn)
+	}
+	hasKey := func(key string) bool {
+		_, err := h.endpoints[1].StatObject(t.Context(), "flat", key, minio.StatObjectOptions{})
+		return err == nil
+	}
+	// Each request of the pipeline takes a pack of its own.
+	pipeline := sendRequests(append(bytes.Repeat(h.formatPut("long/first", nil, persistentHeaders), 300), h.formatPut("long/last", nil, persistentHeaders)...))
+	require.NoError(t, pipeline.SetLinger(0)) // Its close ends the pipeline.
+	require.Eventually(t, func() bool { return hasKey("long/first") }, waitTimeout, 20*time.Millisecond)
+	require.Equal(t, http.StatusOK, readStatus(t, sendRequests(h.formatPut("beside.mp4", media.GenerateDemo(), ffmpegHeaders))))
+	require.False(t, hasKey("long/last"), "the file has waited for the pipeline")
+}
+
+// testDeleteOfAWaitingFile writes through the second gateway while ffmpeg's files wait in the first.
 func (h *harness) testDeleteOfAWaitingFile(t *testing.T) {
-	keys := []string{"files/waiting-replacement.mp4", "files/waiting-first.mp4"}
-	require.NoError(t, putObject(t, h.endpoints[1], keys[0], media.GenerateDemo()))
+	keys := []string{"files/waiting-replacement.mp4", "files/waiting-first.mp4", "files/waiting-absent.mp4", "files/rolled-back.mp4"}
+	for _, key := range []string{keys[0], keys[3], keys[3]} {
+		require.NoError(t, putObject(t, h.endpoints[1], key, media.GenerateDemo()))
+	}
+	versions, err := h.api.ListVersions(t.Context(), "rolled-back")
+	require.NoError(t, err)
 	h.Kill("storage-0")
-	absent := h.sendPut(t, "files/absent.mp4", media.GenerateDemo(), ffmpegHeaders)
 	var connections []net.Conn
 	for _, key := range keys {
 		connections = append(connections, h.sendPut(t, key, media.GenerateDemo(), ffmpegHeaders))
 	}
 	time.Sleep(time.Second)
-	for _, key := range keys {
+	for _, key := range keys[:2] {
 		h.removeObject(t, key)
 	}
-	status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/absent", h.Token, nil)
-	require.Equal(t, http.StatusNoContent, status, body)
+	for id, isRecorded := range map[string]bool{"waiting-absent": true, "waiting": false} {
+		status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/"+id, h.Token, nil)
+		require.Equal(t, http.StatusNoContent, status, body)
+		_, body = sendRequest(t, http.MethodGet, h.Gateways[1]+"/v1/videos/"+id, h.Token, nil)
+		assert.Equal(t, isRecorded, strings.Contains(body, `"deleted":true`), body)
+	}
+	_, err = h.api.RollBack(t.Context(), "rolled-back", versions.Versions[1].Version, client.Precondition{})
+	require.NoError(t, err)
 	h.RestartAndWait(t, "storage-0")
-	t.Run("AbsentVideo", func(t *testing.T) {
-		if readStatus(t, absent) == http.StatusOK {
-			t.Skip("known issue delete_of_absent_video_misses_waiting_file: the file is published after the delete")
-		}
-	})
 	for index, connection := range connections {
-		require.Equal(t, http.StatusConflict, readStatus(t, connection), keys[index])
+		assert.Equal(t, http.StatusConflict, readStatus(t, connection), keys[index])
 	}
 	require.Empty(t, listObjects(t, h.endpoints[1], "files/waiting-"))
+	h.waitForIntents(t, 0) // The next outage would keep the gateway from logging these losses.
+}
+
+// testDeleteOfAnUnreadFile deletes through the second gateway while ffmpeg's files are in the sockets of the first, which is paused.
+func (h *harness) testDeleteOfAnUnreadFile(t *testing.T) {
+	keys := []string{"files/unread-first.mp4", "files/unread-replacement.mp4", "files/unread-absent.mp4", "files/unread-unknown.mp4"}
+	content := encodeShortFile(t)
+	require.NoError(t, putObject(t, h.endpoints[1], keys[1], content))
+	require.NoError(t, h.Signal("gateway-0", syscall.SIGSTOP))
+	var connections []net.Conn
+	for _, key := range keys {
+		connections = append(connections, h.sendPut(t, key, content, ffmpegHeaders))
+	}
+	for _, key := range keys[:2] { // The first delete waits 2 s for the paused gateway.
+		assert.NoError(t, h.endpoints[1].RemoveObject(t.Context(), bucket, key, minio.RemoveObjectOptions{}))
+	}
+	status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/unread-absent", h.Token, nil)
+	assert.Equal(t, http.StatusNoContent, status, body)
+	command := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), "delete", "unread-unknown", "--gateway", h.Gateways[1], "--token", h.Token)
+	output, _ := command.CombinedOutput() // It reports a mistyped ID.
+	require.NoError(t, h.Signal("gateway-0", syscall.SIGCONT))
+	for index, connection := range connections[:3] {
+		assert.Equal(t, http.StatusConflict, readStatus(t, connection), keys[index])
+	}
+	t.Run("Command", func(t *testing.T) {
+		if readStatus(t, connections[3]) == http.StatusOK {
+			require.Contains(t, string(output), "not found")
+			t.Skip("known issue delete_of_absent_video_misses_waiting_file: the command has found no video, and the file is published")
+		}
+	})
+	h.waitForIntents(t, 0)
+}
+
+// encodeShortFile returns an MP4 file that fits in a socket buffer.
+func encodeShortFile(t *testing.T) []byte {
+	content, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"),
+		"-f", "lavfi", "-i", "color=size=64x64:duration=1", "-c:v", "libx264", "-f", "mp4", "-movflags", "frag_keyframe+empty_moov", "-").Output()
+	require.NoError(t, err)
+	return content
+}
+
+// waitForIntents returns once the spool of the first gateway names expectedCount writes.
+func (h *harness) waitForIntents(t *testing.T, expectedCount int) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		intents, _ := filepath.Glob(filepath.Join(h.GetProcess("gateway-0").DataDirectory, "s3-writes-*", "*"))
+		return len(intents) == expectedCount
+	}, waitTimeout, pollInterval)
 }
 
 func (h *harness) testOutage(t *testing.T) {
@@ -342,10 +488,7 @@ func (h *harness) testKilledGateway(t *testing.T) {
 	objects := h.commitFirstEncoding(t, prefix)
 	h.Kill("storage-0")
 	h.encodeObjects(t, objects)
-	require.Eventually(t, func() bool {
-		intents, _ := filepath.Glob(filepath.Join(h.GetProcess("gateway-0").DataDirectory, "s3-writes-*", "*"))
-		return len(intents) == len(objects)
-	}, waitTimeout, pollInterval)
+	h.waitForIntents(t, len(objects))
 	h.Kill("gateway-0")
 	h.RestartAndWait(t, "storage-0")
 	t.Run("BeforeItsRestart", func(t *testing.T) {
@@ -367,10 +510,7 @@ func (h *harness) testDiscardBeforeRestart(t *testing.T) {
 	defer connection.Close()
 	_, err = fmt.Fprintf(connection, "PUT /media/%slost.ts HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n%s\r\n5\r\nhello\r\n", prefix, h.Token, ffmpegHeaders)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		intents, _ := filepath.Glob(filepath.Join(h.GetProcess("gateway-0").DataDirectory, "s3-writes-*", "*"))
-		return len(intents) == 1
-	}, waitTimeout, pollInterval)
+	h.waitForIntents(t, 1)
 	h.Kill("gateway-0")
 	status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/buckets/media/staged?prefix="+prefix, h.Token, nil)
 	require.Equal(t, http.StatusNoContent, status, body)
@@ -394,4 +534,47 @@ func (h *harness) testLossDuringDemotion(t *testing.T) {
 	_, err = h.api.PromoteSite(t.Context(), site.Revision)
 	require.NoError(t, err)
 	h.requireCommitResult(t, prefix, http.StatusConflict, key)
+}
+
+// testDemotionDuringTheLastChunk resumes a tus upload after a switch of sites that was canceled.
+func (h *harness) testDemotionDuringTheLastChunk(t *testing.T) {
+	content := media.GenerateDemo()
+	sendTus := func(method, path string, body io.Reader, header http.Header) (status int, location string) {
+		request, err := http.NewRequestWithContext(t.Context(), method, h.Gateways[0]+path, body)
+		require.NoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + h.Token}, "Tus-Resumable": {"1.0.0"}, "Content-Type": {"application/offset+octet-stream"}}
+		maps.Copy(request.Header, header)
+		response, err := (&http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: waitTimeout}).RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode, response.Header.Get("Location")
+	}
+	var status int
+	var path string
+	require.Eventually(t, func() bool { // The gateway may not know of the last promotion yet.
+		status, path = sendTus(http.MethodPost, "/v1/uploads/", bytes.NewReader(content[:1000]), http.Header{"Upload-Length": {strconv.Itoa(len(content))}, "Upload-Metadata": {"id cmVzdW1lZA=="}})
+		return status == http.StatusCreated
+	}, waitTimeout, pollInterval)
+	site, err := h.api.GetSite(t.Context(), false)
+	require.NoError(t, err)
+	body, writer := io.Pipe()
+	demoted := make(chan *api.Site, 1)
+	go func() {
+		_, writeErr := writer.Write(content[1000:2000]) // The gateway has accepted the request once it asks for the body.
+		standby, err := h.api.DemoteSite(t.Context(), api.StandbyUpdate{Revision: site.Revision})
+		demoted <- standby
+		_, restErr := writer.Write(content[2000:])
+		writer.CloseWithError(errors.Join(writeErr, err, restErr))
+	}()
+	status, _ = sendTus(http.MethodPatch, path, body, http.Header{"Upload-Offset": {"1000"}, "Expect": {"100-continue"}})
+	_, err = h.api.PromoteSite(t.Context(), (<-demoted).Revision)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	lastOffset := len(content) - 1
+	require.Eventually(t, func() bool {
+		status, _ = sendTus(http.MethodPatch, path, bytes.NewReader(content[lastOffset:]), http.Header{"Upload-Offset": {strconv.Itoa(lastOffset)}})
+		return status == http.StatusNoContent
+	}, waitTimeout, pollInterval)
+	_, source := sendRequest(t, http.MethodGet, h.Gateways[0]+"/v1/videos/resumed/source", h.Token, nil)
+	require.True(t, source == string(content), "the video differs from the upload")
 }

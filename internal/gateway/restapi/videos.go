@@ -35,6 +35,11 @@ func (s *Server) getVideo(writer http.ResponseWriter, request *http.Request, id 
 }
 
 func (s *Server) deleteVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	if precondition.Check(nil) == nil {
+		if err := s.Staging.StopPendingFiles(request.Context(), id); err != nil {
+			return err
+		}
+	}
 	if err := s.Videos.DeleteVideo(request.Context(), id, precondition); err != nil {
 		return err
 	}

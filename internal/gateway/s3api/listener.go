@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sovira/vodstore/internal/gateway/staging"
 )
 
 const (
@@ -50,6 +52,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	l.lastRegistered = isRegistered
 	l.acceptedCount++
 	added := &connection{Conn: accepted, listener: l, index: l.acceptedCount, previous: previous, register: sync.OnceFunc(func() { close(hasRequest) })}
+	added.origin.AcceptedAt = time.Now()
 	go func() {
 		defer close(isRegistered)
 		added.waitForRequest(hasRequest)
@@ -89,6 +92,7 @@ type connection struct {
 	register func()
 	// hasWritten means that ffmpeg has sent a write. Only the handler uses it.
 	hasWritten bool
+	origin     staging.Connection
 
 	mutex sync.Mutex
 	// readDeadline, unless zero, replaces idleTimeout.
@@ -100,6 +104,8 @@ type connection struct {
 	readDuration time.Duration
 	// omitsResponses means that ffmpeg has sent a request without waiting for the last response.
 	omitsResponses bool
+	// owesResponse means that nothing has been sent since beginRequest.
+	owesResponse bool
 }
 
 func findConnection(wrapped net.Conn) *connection {
@@ -139,6 +145,14 @@ func (c *connection) setPipelinePath(path string) {
 	}
 }
 
+// beginRequest reports whether ffmpeg has sent its request before the last response. fasthttp holds that back while it has buffered input.
+func (c *connection) beginRequest() (isPipelined bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isPipelined, c.owesResponse = c.owesResponse, true
+	return isPipelined
+}
+
 // hasEvent reports whether the socket has one of the poll events, or has failed.
 func (c *connection) hasEvent(events int16) (hasEvent bool) {
 	socket, err := c.Conn.(syscall.Conn).SyscallConn()
@@ -156,6 +170,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	c.omitsResponses = c.omitsResponses || c.pipelinePath != "" && c.hasEvent(unix.POLLIN)
 	omitsResponses := c.omitsResponses
+	c.owesResponse = omitsResponses
 	c.mutex.Unlock()
 	if omitsResponses {
 		return len(data), nil

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // ffmpeg exits while its persistent connection still has unread requests. A later run must not overtake them,
-// so the first write of each of its connections waits for the earlier pipelines of the same directory.
+// so the first write of each of its connections waits for the earlier pipelines of the same directory and video.
 
 // delayedWrite is such a write. isBegun is closed once the store knows it.
 type delayedWrite struct {
@@ -32,12 +34,12 @@ func (c *connection) getReadDuration() time.Duration {
 	return c.readDuration + time.Since(c.readingSince)
 }
 
-// listEarlierPipelines returns the read duration of each busy pipeline that was accepted before c and shares the directory of writePath.
-func (c *connection) listEarlierPipelines(writePath string) map[*connection]time.Duration {
+// listEarlierPipelines returns the read duration of each busy pipeline that was accepted before c and whose path isRelated.
+func (c *connection) listEarlierPipelines(isRelated func(otherPath string) bool) map[*connection]time.Duration {
 	readDurations := map[*connection]time.Duration{}
 	for key := range c.listener.pipelines.Range {
 		if other := key.(*connection); other.index < c.index {
-			if busyPath := other.getBusyPath(); busyPath != "" && sharesDirectory(busyPath, writePath) {
+			if isRelated(other.getBusyPath()) {
 				readDurations[other] = other.getReadDuration()
 			}
 		}
@@ -47,28 +49,38 @@ func (c *connection) listEarlierPipelines(writePath string) map[*connection]time
 
 // waitForEarlierPipelines returns once each of them has ended, or has lacked input for firstRequestTimeout in total,
 // as that of a running encoder does. The caller calls markBegun once the store knows the write.
-func (c *connection) waitForEarlierPipelines(writePath string) (markBegun func()) {
+// maySharePrefix turns false when the gateway learns the rules of the bucket, so it is called again during the wait.
+func (c *connection) waitForEarlierPipelines(writePath string, maySharePrefix func(x, y string) bool) (markBegun func()) {
 	if c.hasWritten {
 		return func() {}
 	}
 	c.hasWritten = true
 	l, own := c.listener, &delayedWrite{connectionIndex: c.index, path: writePath, isBegun: make(chan struct{})}
-	readDurations := c.listEarlierPipelines(writePath)
+	isRelated := func(otherPath string) bool {
+		return otherPath != "" && sharesDirectory(otherPath, writePath) && maySharePrefix(writePath, otherPath)
+	}
+	readDurations := c.listEarlierPipelines(isRelated)
 	l.mutex.Lock()
 	earlierWrites := slices.Clone(l.delayedWrites)
 	l.delayedWrites = append(l.delayedWrites, own)
 	l.mutex.Unlock()
 	earlierWrites = slices.DeleteFunc(earlierWrites, func(other *delayedWrite) bool {
-		return other.connectionIndex > c.index || !sharesDirectory(other.path, writePath)
+		return other.connectionIndex > c.index || !isRelated(other.path)
 	})
 	if len(earlierWrites) > 0 || len(readDurations) > 0 {
 		c.register() // The writes of other directories need not wait.
 	}
 	for _, earlier := range earlierWrites {
-		<-earlier.isBegun
+		for isBegun := false; !isBegun && isRelated(earlier.path); {
+			select {
+			case <-earlier.isBegun:
+				isBegun = true
+			case <-time.After(firstRequestTimeout):
+			}
+		}
 	}
 	for earlier, initialDuration := range readDurations {
-		for earlier.getBusyPath() != "" && earlier.getReadDuration()-initialDuration < firstRequestTimeout {
+		for isRelated(earlier.getBusyPath()) && earlier.getReadDuration()-initialDuration < firstRequestTimeout {
 			time.Sleep(pipelinePollInterval)
 		}
 	}
@@ -84,7 +96,7 @@ func (c *connection) waitForEarlierPipelines(writePath string) (markBegun func()
 func (c *connection) getBusyPath() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readingSince.IsZero() || time.Since(c.readingSince) < firstRequestTimeout {
+	if c.readingSince.IsZero() || time.Since(c.readingSince) < firstRequestTimeout || c.hasEvent(unix.POLLIN) {
 		return c.pipelinePath
 	}
 	return ""

@@ -72,7 +72,8 @@ func (s *server) runPlainRequest(request fiber.Ctx) (err error) {
 		return runVoidWrite(s, request.RequestCtx(), scopes, nil, func(context.Context, options) error { return err })
 	}
 	isFromFFmpeg := strings.HasPrefix(request.Get("User-Agent"), ffmpegAgentPrefix)
-	if isFromFFmpeg && !request.Request().ConnectionClose() && !staging.IsCommitName(key) {
+	isPersistent := isFromFFmpeg && !request.Request().ConnectionClose() && !staging.IsCommitName(key)
+	if isPersistent {
 		own.setPipelinePath(path)
 	} else {
 		own.setPipelinePath("")
@@ -80,11 +81,14 @@ func (s *server) runPlainRequest(request fiber.Ctx) (err error) {
 	waitUnlessNil(own.previous)
 	markBegun := func() {}
 	if isFromFFmpeg && !staging.IsCommitName(key) {
-		markBegun = own.waitForEarlierPipelines(path)
+		markBegun = own.waitForEarlierPipelines(path, s.Store.MaySharePrefix)
 	}
 	write := s.Store.BeginPlainWrite(bucket, key, method == http.MethodDelete, isFromFFmpeg)
 	markBegun()
 	own.register()
+	if isPersistent {
+		write.SetConnection(&own.origin, own.beginRequest())
+	}
 	stopWatching := watchClient(own, write, isFromFFmpeg)
 	defer func() {
 		stopWatching(err != nil)

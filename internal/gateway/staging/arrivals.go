@@ -24,16 +24,23 @@ type arrival struct {
 	path      string // bucket/key
 	startedAt time.Time
 	// clusterTime is startedAt by the cluster's clock, or 0 before getClusterTime.
-	clusterTime position
-	successor   *arrival // a later PUT of the key that has been queued first
-	isDone      chan struct{}
-	err         error
+	clusterTime   position
+	isPutOfFFmpeg bool
+	// connection is nil unless ffmpeg has sent the PUT on a persistent one.
+	connection  *Connection
+	isPipelined bool
+	// sentAt is when ffmpeg may have finished sending a single file. checkView refuses that file, and is nil for other writes.
+	sentAt    time.Time
+	checkView viewCheck
+	successor *arrival // a later PUT of the key that has been queued first
+	isDone    chan struct{}
+	err       error
 }
 
-func (a *arrivals) add(bucket, key string) *arrival {
+func (a *arrivals) add(bucket, key string, isPutOfFFmpeg bool) *arrival {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	added := &arrival{path: bucket + "/" + key, startedAt: time.Now(), isDone: make(chan struct{})}
+	added := &arrival{path: bucket + "/" + key, isPutOfFFmpeg: isPutOfFFmpeg, startedAt: time.Now(), isDone: make(chan struct{})}
 	a.pending = append(a.pending, added)
 	return added
 }
@@ -81,6 +88,12 @@ func (a *arrivals) enqueueInOrder(own *arrival, enqueue func() <-chan error, rec
 	result := enqueue()
 	a.mutex.Unlock()
 	return <-result
+}
+
+func (a *arrivals) hasPending(isMatch func(*arrival) bool) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.ContainsFunc(a.pending, isMatch)
 }
 
 // hasLaterPut reports whether a PUT of the same key that followed own is in progress.

@@ -12,7 +12,8 @@ func TestClusterTimesKeepTheOrderOfArrivals(t *testing.T) {
 	getClusterTime := func(own *arrival, offset time.Duration) position {
 		return ordered.getClusterTime(own, func(time.Time) position { return position(time.Hour + offset) })
 	}
-	first, second, third, fourth := ordered.add("media", "0.ts"), ordered.add("media", "1.ts"), ordered.add("media", "2.ts"), ordered.add("media", "3.ts")
+	addArrival := func() *arrival { return ordered.add("media", "film/0.ts", true) }
+	first, second, third, fourth := addArrival(), addArrival(), addArrival(), addArrival()
 	secondTime := getClusterTime(second, 0)
 	require.Less(t, getClusterTime(first, time.Millisecond), secondTime)
 	require.Greater(t, getClusterTime(third, -time.Millisecond), secondTime)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -34,6 +35,22 @@ func (s *Store) refreshBucket(ctx context.Context, name string) (*storedBucket, 
 		s.recentBuckets.Store(bucket.Name, recentBucket{bucket.Bucket, readAt})
 	}
 	return bucket, err
+}
+
+// findRecentDirectory applies the last rules that the gateway has read to writePath, which has the form bucket/key.
+func (s *Store) findRecentDirectory(writePath string) (d directory, isKnown bool) {
+	bucket, key, _ := strings.Cut(writePath, "/")
+	value, isKnown := s.recentBuckets.Load(bucket)
+	if isKnown {
+		d = findDirectory(value.(recentBucket).Bucket, key)
+	}
+	return d, isKnown
+}
+
+// MaySharePrefix reports whether two paths of the form bucket/key may be below the prefix of one video.
+func (s *Store) MaySharePrefix(x, y string) bool {
+	d, isKnown := s.findRecentDirectory(x)
+	return !isKnown || !d.isSingleFile() && strings.HasPrefix(y, d.bucket+"/"+d.root)
 }
 
 // assumeBucket returns nil unless a recent bucket would accept the PUT of key into the log of a prefix.

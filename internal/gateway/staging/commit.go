@@ -210,6 +210,7 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 	for index, object := range plan.next.Objects {
 		moved := *object
 		moved.Position, moved.OverwrittenAt, moved.Extents = 0, 0, []extent{{Version: version, IsOfVideo: true, Offset: offsets[index], Length: object.Size}}[:min(object.Size, 1)]
+		moved.ConnectedAt, moved.IsPipelined, moved.LaterETag = 0, false, ""
 		prepared.Objects = append(prepared.Objects, &moved)
 	}
 	if !d.isSingleFile() {
@@ -217,7 +218,7 @@ func (s *Store) logSnapshot(d directory, plan *commitPlan, version video.Version
 			return nil, err
 		} else if err := plan.checkRepublication(d, stored, prepared.EntryKeys); err != nil {
 			return nil, err
-		} else if err := cmp.Or(plan.checkRenditions(d, stored, prepared.EntryKeys), plan.checkStagedEncodings(d, stored, prepared.EntryKeys)); err != nil {
+		} else if err := cmp.Or(plan.checkLaterWrites(), plan.checkRenditions(d, stored, prepared.EntryKeys), plan.checkStagedEncodings(d, stored, prepared.EntryKeys)); err != nil {
 			return nil, err
 		}
 	}

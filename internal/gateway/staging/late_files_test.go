@@ -42,8 +42,9 @@ func TestLateWriteOutlastsAnOutage(t *testing.T) {
 
 func TestLateFileUndoesNoLaterDelete(t *testing.T) {
 	object := &Object{Key: "film.mp4", ArrivedAt: 2}
-	require.NoError(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 1}).planFileCommit(directory{}, object, (*view).checkLateFile).refusal)
-	require.Error(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 3}).planFileCommit(directory{}, object, (*view).checkLateFile).refusal)
+	checkView := func(v *view, object *Object) error { return v.checkLateFile(object, object.ArrivedAt) }
+	require.NoError(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 1}).planFileCommit(directory{}, object, checkView).refusal)
+	require.Error(t, newView(newState(0), catalog.VideoLookup{DeletionOrder: 3}).planFileCommit(directory{}, object, checkView).refusal)
 }
 
 func TestLateFileReplacesOnlyAnEarlierEncoding(t *testing.T) {
@@ -56,7 +57,27 @@ func TestLateFileReplacesOnlyAnEarlierEncoding(t *testing.T) {
 		record.RollbackOrder = test.rollbackOrder
 		log := newState(0)
 		log.Snapshots = []*snapshot{{Version: record.Version, Objects: []*Object{{Key: "film.mp4", ArrivedAt: test.arrivedAt}}}}
-		err := newView(log, catalog.VideoLookup{Current: &video.Placement{Record: record}, DeletionOrder: test.deletionOrder}).checkLateFile(&Object{Key: "film.mp4", ArrivedAt: 20})
+		err := newView(log, catalog.VideoLookup{Current: &video.Placement{Record: record}, DeletionOrder: test.deletionOrder}).checkLateFile(&Object{Key: "film.mp4", ArrivedAt: 20}, 20)
 		require.Equal(t, test.isStored, err == nil, "%+v", test)
+	}
+}
+
+func TestWaitingFileYieldsToWritesButNotToAChangeOfAvailability(t *testing.T) {
+	record := video.Record{Version: video.NewVersion(), CreatedAt: time.Unix(1, 0)}
+	sent := catalog.VideoLookup{Current: &video.Placement{Record: record}}
+	for name, test := range map[string]struct {
+		change   func(*catalog.VideoLookup)
+		isStored bool
+	}{
+		"availability": {func(later *catalog.VideoLookup) { later.Current.OrderAfter(&record, time.Unix(2, 0)) }, true},
+		"upload":       {func(later *catalog.VideoLookup) { later.Current.Version = video.NewVersion() }, false},
+		"rollback":     {func(later *catalog.VideoLookup) { later.Current.RollbackOrder++ }, false},
+		"undelete":     {func(later *catalog.VideoLookup) { later.DeletionOrder++ }, false},
+		"delete":       {func(later *catalog.VideoLookup) { later.Current, later.DeletionOrder = nil, 1 }, false},
+	} {
+		later := catalog.VideoLookup{Current: &video.Placement{Record: record}}
+		test.change(&later)
+		err := newView(newState(0), later).checkUnwritten(&Object{Key: "film.mp4", ArrivedAt: 20}, sent)
+		require.Equal(t, test.isStored, err == nil, name)
 	}
 }

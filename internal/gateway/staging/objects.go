@@ -16,16 +16,20 @@ const commitName = "_COMMIT"
 
 // PutObject returns once the object is durable, and a single file once it is the current version of its video.
 func (s *Store) PutObject(ctx context.Context, bucket, key string, headers map[string]string, content io.Reader) (*Object, error) {
-	return s.finishPut(ctx, s.arrivals.add(bucket, key), bucket, key, false, headers, content)
+	return s.finishPut(ctx, s.arrivals.add(bucket, key, false), bucket, key, headers, content)
 }
 
 // finishPut removes own.
-func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, isFromFFmpeg bool, headers map[string]string, content io.Reader) (object *Object, err error) {
+func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string, headers map[string]string, content io.Reader) (object *Object, err error) {
 	var received *body
 	d, err := s.locateWrite(ctx, s.assumeBucket(bucket, key), bucket, key)
-	if err == nil {
+	if err == nil && own.isPutOfFFmpeg && d.isSingleFile() {
+		if received, err = s.receiveFile(ctx, own, content); err == nil {
+			own.checkView = s.newWriteCheck(ctx, own, d)
+		}
+	} else if err == nil {
 		received, err = s.receiveBody(ctx, content)
-	} else if isFromFFmpeg {
+	} else if own.isPutOfFFmpeg {
 		object, err = s.commitLateFile(ctx, own, bucket, key, headers, content, nil, err)
 	}
 	if received == nil {
@@ -33,13 +37,13 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 		return object, err
 	}
 	defer received.release()
-	if object = s.newObject(own, key, isFromFFmpeg, headers, received); d.isCommitKey(key) {
+	if object = s.newObject(own, key, headers, received); d.isCommitKey(key) {
 		s.arrivals.remove(own, nil)
 		_, _, err = s.commit(ctx, bucket, api.CommitRequest{Prefix: d.root}, true)
 		return object, err
 	}
 	defer func() { s.arrivals.remove(own, err) }()
-	if err = s.storeObject(ctx, own, d, object, received); isFromFFmpeg && d.isSingleFile() && isRepeatable(err) {
+	if err = s.storeObject(ctx, own, d, object, received); own.isPutOfFFmpeg && d.isSingleFile() && isRepeatable(err) {
 		return s.commitLateFile(ctx, own, bucket, key, headers, nil, received, err)
 	} else if !errors.Is(err, errRulesChanged) {
 		return object, err
@@ -55,10 +59,13 @@ func (s *Store) finishPut(ctx context.Context, own *arrival, bucket, key string,
 	return object, s.storeObject(ctx, own, d, object, received)
 }
 
-func (s *Store) newObject(own *arrival, key string, isFromFFmpeg bool, headers map[string]string, received *body) *Object {
+func (s *Store) newObject(own *arrival, key string, headers map[string]string, received *body) *Object {
 	object := &Object{Key: key, Size: received.size, ETag: received.eTag, ModifiedAt: s.getTime(), Headers: headers}
-	if isFromFFmpeg {
+	if own.isPutOfFFmpeg {
 		object.ArrivedAt = s.arrivals.getClusterTime(own, s.convertToClusterTime)
+	}
+	if own.connection != nil {
+		object.ConnectedAt, object.IsPipelined = s.getConnectionTime(own.connection), own.isPipelined
 	}
 	return object
 }
@@ -75,8 +82,7 @@ func newCommitKeyProblem(bucket *api.Bucket, key string) error {
 
 func (s *Store) storeObject(ctx context.Context, own *arrival, d directory, object *Object, received *body) error {
 	if d.isSingleFile() {
-		checkView := s.startDeleteCheck(ctx, d, object)
-		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, checkView) })
+		return s.runCommit(ctx, d, func() error { return s.commitFile(ctx, d, object, received, own.checkView) })
 	}
 	write := &queuedWrite{ctx: ctx, operations: []operation{{Kind: putObject, Object: object}}, body: received}
 	enqueue := func() <-chan error { return s.enqueueWrite(queueKey{directory: d}, write) }

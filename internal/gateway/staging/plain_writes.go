@@ -35,7 +35,6 @@ type PlainWrite struct {
 	intent writeIntent
 	// arrival is in Store.plainWrites, unless the write may be a commit. pendingPut is in Store.arrivals until PutObject takes it.
 	arrival, pendingPut *arrival
-	isFromFFmpeg        bool
 	// intentPath is set once the write is unattended.
 	intentPath string
 	syncTimer  *time.Timer
@@ -51,12 +50,12 @@ type writeIntent struct {
 
 // BeginPlainWrite makes the commits of all gateways wait for the call of End. It orders a PUT after those of the key that this gateway has begun.
 func (s *Store) BeginPlainWrite(bucket, key string, isDeletion, isFromFFmpeg bool) *PlainWrite {
-	write := &PlainWrite{store: s, isFromFFmpeg: isFromFFmpeg, intent: writeIntent{Bucket: bucket, Key: key, IsDeletion: isDeletion, ArrivedAtNanos: time.Now().UnixNano()}}
+	write := &PlainWrite{store: s, intent: writeIntent{Bucket: bucket, Key: key, IsDeletion: isDeletion, ArrivedAtNanos: time.Now().UnixNano()}}
 	if !IsCommitName(key) {
-		write.arrival = s.plainWrites.add(bucket, key)
+		write.arrival = s.plainWrites.add(bucket, key, isFromFFmpeg && !isDeletion)
 	}
 	if !isDeletion {
-		write.pendingPut = s.arrivals.add(bucket, key)
+		write.pendingPut = s.arrivals.add(bucket, key, isFromFFmpeg)
 	}
 	return write
 }
@@ -65,7 +64,7 @@ func (s *Store) BeginPlainWrite(bucket, key string, isDeletion, isFromFFmpeg boo
 func (w *PlainWrite) PutObject(ctx context.Context, headers map[string]string, content io.Reader) (*Object, error) {
 	own := w.pendingPut
 	w.pendingPut = nil
-	return w.store.finishPut(ctx, own, w.intent.Bucket, w.intent.Key, w.isFromFFmpeg, headers, content)
+	return w.store.finishPut(ctx, own, w.intent.Bucket, w.intent.Key, headers, content)
 }
 
 // IsCommitName reports whether a PUT of key may be a commit, which must not wait for itself.
@@ -243,6 +242,9 @@ func (s *Store) SettleWrites(ctx context.Context, pathPrefix string) error {
 // waitForWrites returns once a view of d has the result of each write that its client may take for complete.
 func (s *Store) waitForWrites(ctx context.Context, d directory) error {
 	pathPrefix, peerResult := d.bucket+"/"+d.root, make(chan error, 1)
-	go func() { peerResult <- s.SettlePeerWrites(ctx, pathPrefix) }()
+	go func() {
+		_, err := s.SettlePeerWrites(ctx, pathPrefix) // Commits must outlast the loss of a gateway.
+		peerResult <- err
+	}()
 	return cmp.Or(s.arrivals.waitForPrefix(ctx, pathPrefix), s.SettleWrites(ctx, pathPrefix), <-peerResult)
 }

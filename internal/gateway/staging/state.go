@@ -36,6 +36,11 @@ type Object struct {
 	OverwrittenAt position `cbor:"14,keyasint,omitempty"`
 	// RollbackOrder of a deletion is that of its view. A later rollback undoes it, also one to the same version.
 	RollbackOrder uint64 `cbor:"15,keyasint,omitempty"`
+	// ConnectedAt is the start of the persistent connection on which ffmpeg has sent a staged object.
+	ConnectedAt position `cbor:"16,keyasint,omitempty"`
+	IsPipelined bool     `cbor:"17,keyasint,omitempty"`
+	// LaterETag is that of the write after ConnectedAt that a pipelined connection has overwritten.
+	LaterETag string `cbor:"18,keyasint,omitempty"`
 }
 
 // extent is a range of the source of a pack, or of the video.
@@ -210,6 +215,7 @@ func (s *state) applyOperation(operation *operation, object *Object, packVersion
 	case putObject, putObjectIfAbsent, stageDeletion:
 		if object.IsDeleted = operation.Kind == stageDeletion; operation.Kind != putObjectIfAbsent || s.Staged[object.Key] == nil {
 			object.recordOverwrite(s.Staged[object.Key])
+			object.recordLaterWrite(s.Staged[object.Key])
 			s.Staged[object.Key] = object
 		}
 	case forgetObject:

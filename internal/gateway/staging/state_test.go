@@ -110,7 +110,7 @@ func TestPlaylistBesideTheMPDOfAnEarlierReleaseIsAnEntry(t *testing.T) {
 }
 
 func TestStoredIndexKeepsItsEncoding(t *testing.T) {
-	object := &Object{"k", 1, "e", time.Unix(2, 0), map[string]string{"h": "v"}, "u", 3, []extent{{Version: video.Version{4}, Length: 5}}, 6, true, 0, video.Version{}, 0, 0, 0}
+	object := &Object{"k", 1, "e", time.Unix(2, 0), map[string]string{"h": "v"}, "u", 3, []extent{{Version: video.Version{4}, Length: 5}}, 6, true, 0, video.Version{}, 0, 0, 0, 0, false, ""}
 	checkpoint := newState(7)
 	checkpoint.Snapshots = []*snapshot{{Position: 8, PreparedAt: time.Unix(9, 0)}}
 	index, err := encodeIndex([]operation{{Kind: storeCheckpoint, Object: object, Parts: []Part{{1, "e"}}, State: checkpoint}})

@@ -50,3 +50,14 @@ func readInputAge(socket syscall.Conn) (time.Duration, error) {
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond, nil
 }
+
+// GetInputTime returns when the kernel has last received data on the socket of ctx, or the present time if that is unknown.
+func GetInputTime(ctx context.Context) time.Time {
+	now := time.Now()
+	if socket, found := ctx.Value(socketKey{}).(syscall.Conn); found {
+		if age, err := readInputAge(socket); err == nil {
+			return now.Add(-age)
+		}
+	}
+	return now
+}
