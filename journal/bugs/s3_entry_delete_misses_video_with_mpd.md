@@ -6,7 +6,7 @@
 
 **Cause.** A media playlist counted as an entry only without any other, and the MPD was one.
 
-**Fix.** The HLS entry and the MPD are selected independently. In a snapshot of v0.8.0 whose only entry is an MPD, every playlist counts as one.
+**Fix.** The HLS entry and the MPD are selected independently. In a snapshot of v0.8.0 whose only entry is an MPD, [the manifest decides](unserved_playlist_deletes_old_video.md).
 
 **Test.** `TestKeysAndVideosAgree/MediaPlaylistBesideMPD` in `test/s3`.
 

@@ -70,7 +70,7 @@ func (s *Store) deleteDirectoryKeys(ctx context.Context, d directory, keys []str
 	isRecorded := mayDeleteVideos && s.mayReplayPacks()
 	err := repeatAfterConflict(func() error {
 		return s.deleteKeys(ctx, d, func() (deletion, error) {
-			planned, err := readView(ctx, s, d, func(v *view) deletion {
+			planned, err := s.readDeletion(ctx, d, func(v *view) deletion {
 				planned := v.planDeletion(d, keys, isRecorded, s.getTime())
 				if isRecorded && s.mayLackSingleFile(d, v) {
 					planned.deletesVideo, planned.precondition = true, v.getPrecondition()
@@ -96,6 +96,29 @@ func (s *Store) deleteDirectoryKeys(ctx context.Context, d directory, keys []str
 	return failures
 }
 
+// readDeletion calls plan again with the served playlists of each version whose entry it has guessed.
+func (s *Store) readDeletion(ctx context.Context, d directory, plan func(*view) deletion) (planned deletion, err error) {
+	servedPlaylists := map[video.Version][]string{}
+	for {
+		planned, err = readView(ctx, s, d, func(v *view) deletion {
+			v.servedPlaylists = servedPlaylists
+			return plan(v)
+		})
+		if err != nil || planned.guessedVersion == nil {
+			return planned, err
+		}
+		version, err := s.Videos.Versions.OpenForDownload(ctx, planned.guessedVersion)
+		if err != nil { // The playlist may be the entry, and a takedown must not need the video's fragments.
+			return planned, ctx.Err()
+		}
+		keys := version.Layout.Manifest.ListPackagedPlaylists()
+		for index, path := range keys {
+			keys[index] = d.root + path
+		}
+		servedPlaylists[planned.guessedVersion.Version] = keys
+	}
+}
+
 // refuseMissedDelete returns nil if another directory has the keys of version. Otherwise an absent key may be one that the video has had.
 func (s *Store) refuseMissedDelete(ctx context.Context, d directory, version video.Version) error {
 	if owner, err := s.findOwner(ctx, d, version); owner != nil || err != nil {
@@ -119,6 +142,8 @@ type deletion struct {
 	// missedKeys are absent, while the video plays foreignVersion.
 	missedKeys     []string
 	foreignVersion video.Version
+	// guessedVersion is the current one if only its manifest can tell whether the deleted playlist is an entry.
+	guessedVersion *video.Placement
 }
 
 // newDeletion returns the object of a deletion at the time of the view.
@@ -145,12 +170,16 @@ func (v *view) planDeletion(d directory, keys []string, isRecorded bool, now tim
 		planned.affectsVideo = planned.affectsVideo || v.findCommitted(key) != nil
 	}
 	for _, candidate := range v.Snapshots {
-		entryIndex := slices.IndexFunc(keys, candidate.isEntry)
+		served, isKnown := v.servedPlaylists[candidate.Version]
+		entryIndex := slices.IndexFunc(keys, func(key string) bool { return candidate.isEntry(key) && (!isKnown || slices.Contains(served, key)) })
 		isVisible := candidate == v.committed && v.isCurrent
 		if !isVisible && candidate.IsReleased || entryIndex < 0 && !v.lacksContent(candidate, isListed) {
 			continue
 		} else if isVisible {
 			planned.addVideoDelete(v, keys[max(0, entryIndex)], isListed)
+			if !isKnown && entryIndex >= 0 && !slices.Contains(candidate.EntryKeys, keys[entryIndex]) {
+				planned.guessedVersion = v.Current
+			}
 		} else if !d.isSingleFile() {
 			planned.pendingCommits = append(planned.pendingCommits, video.Reference{ID: d.videoID, Version: candidate.Version})
 		}

@@ -24,6 +24,8 @@ type view struct {
 	undoneOrder uint64
 	// rollbackOrder is that of the record of committed.
 	rollbackOrder uint64
+	// servedPlaylists has, by version, the keys of the playlists in the manifests that a deletion has read.
+	servedPlaylists map[video.Version][]string
 }
 
 func newView(current *state, lookup catalog.VideoLookup) *view {
