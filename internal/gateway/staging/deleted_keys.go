@@ -38,6 +38,11 @@ func (s *state) isDeletedAfter(key string, written position) bool {
 	return s.DeletedKeys[hashKey(key)] > written
 }
 
+// newAbortRecord returns the operation that records the abort of uploadID as the deletion of a key which is not valid UTF-8.
+func newAbortRecord(uploadID string) operation {
+	return operation{Kind: recordDeletion, Object: &Object{Key: "\xff" + uploadID}}
+}
+
 // mayReplayPacks reports whether a rebuilt catalog has recently lost nodes. It remembers the deletes of videos as long.
 func (s *Store) mayReplayPacks() bool {
 	for _, node := range s.Videos.Catalog.GetKnownRetiredNodes() {

@@ -90,7 +90,11 @@ func (s *Store) AbortUpload(ctx context.Context, bucket, key, uploadID string) e
 		return err
 	}
 	defer s.scheduleCompaction(d)
-	return s.appendRemoval(ctx, d, operation{Kind: abortUpload, Object: &Object{UploadID: uploadID}})
+	operations := []operation{{Kind: abortUpload, Object: &Object{UploadID: uploadID}}}
+	if s.mayReplayPacks() {
+		operations = append(operations, newAbortRecord(uploadID))
+	}
+	return s.appendRemoval(ctx, d, operations...)
 }
 
 // completion is the object that the parts of an upload form.

@@ -174,8 +174,7 @@ func (l *lostLog) listOperations(v *view) (operations []operation) {
 func (l *lostLog) listUploadOperations(v *view, lost *state) (operations []operation) {
 	for id, upload := range lost.Uploads {
 		if _, isCompleted := v.CompletedUploads[id]; v.Uploads[id] == nil {
-			// A client may have ended an upload that began before the loss.
-			if !isCompleted && upload.Position >= l.first && upload.Position > v.DiscardedAt {
+			if !isCompleted && !l.isUploadEnded(v, upload) && upload.Position > v.DiscardedAt {
 				operations = append(operations, operation{Kind: beginUpload, Object: upload})
 			}
 			continue
@@ -187,6 +186,22 @@ func (l *lostLog) listUploadOperations(v *view, lost *state) (operations []opera
 		}
 	}
 	return operations
+}
+
+// isUploadEnded reports whether a client has aborted upload, or may have completed it, since the lost packs.
+func (l *lostLog) isUploadEnded(v *view, upload *Object) bool {
+	if v.isDeletedAfter(newAbortRecord(upload.UploadID).Object.Key, upload.Position) {
+		return true
+	} else if upload.Position >= l.first {
+		return false
+	}
+	// The catalog may have had its first pack, or a lost compaction has purged that.
+	last := l.first
+	if len(l.packs) > 0 {
+		last = l.packs[len(l.packs)-1].position
+	}
+	written := v.findObject(upload.Key)
+	return written != nil && position(written.ModifiedAt.UnixNano()) > last || v.isDeletedAfter(upload.Key, last)
 }
 
 // replayBatch writes one pack with the first of operations.

@@ -1,7 +1,9 @@
 package staging
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,5 +48,27 @@ func TestReplayAppliesACheckpointWhoseEarlierPacksWerePurged(t *testing.T) {
 			}
 		}
 		require.Equal(t, testCase.expected, actual, name)
+	}
+}
+
+func TestReplayRestoresAnUploadWhoseFirstPackWasPurged(t *testing.T) {
+	checkpoint := newState(1)
+	checkpoint.applyPack(&pack{position: 2, operations: []operation{{Kind: beginUpload, Object: &Object{Key: "film", UploadID: "u"}}}})
+	checkpoint.applyPack(&pack{position: 3})
+	lost := &lostLog{start: 1}
+	lost.setPacks([]*pack{{position: 4, operations: []operation{{Kind: storeCheckpoint, State: checkpoint}}}})
+	for name, testCase := range map[string]struct {
+		later      operation
+		isRestored bool
+	}{
+		"another key": {operation{Kind: putObject, Object: &Object{Key: "other", ModifiedAt: time.Unix(0, 5)}}, true},
+		"abort":       {newAbortRecord("u"), false},
+		"completion":  {operation{Kind: putObject, Object: &Object{Key: "film", ModifiedAt: time.Unix(0, 5)}}, false},
+		"deletion":    {operation{Kind: recordDeletion, Object: &Object{Key: "film"}}, false},
+	} {
+		current := newState(1)
+		current.applyPack(&pack{position: 5, operations: []operation{testCase.later}})
+		operations := lost.listOperations(newView(current, catalog.VideoLookup{}))
+		require.Equal(t, testCase.isRestored, slices.ContainsFunc(operations, func(next operation) bool { return next.Kind == beginUpload }), name)
 	}
 }
