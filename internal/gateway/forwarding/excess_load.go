@@ -31,6 +31,8 @@ type excessDetector struct {
 	sleep                atomic.Pointer[pendingSleep]
 	wasLate              bool
 	lateTime, memoryLeft time.Duration
+	// overloadedAt is the time of the first sample of lateTime that was late by overloadDelay, or zero.
+	overloadedAt time.Time
 	// isRecent is the result for the last sample that was late by overloadDelay, until excessMemory has passed.
 	isRecent atomic.Bool
 
@@ -68,7 +70,14 @@ func (f *Forwarder) detectExcessLoad(sample loadSample) bool {
 		state.lateTime = 0
 	}
 	state.wasLate, state.memoryLeft = isLate, state.memoryLeft-sample.elapsed
-	isOverloaded, isLasting := sample.delay >= overloadDelay, state.lateTime >= minLateTime || state.memoryLeft > 0
+	isOverloaded := sample.delay >= overloadDelay
+	if !isLate {
+		state.overloadedAt = time.Time{}
+	} else if isOverloaded && state.overloadedAt.IsZero() {
+		state.overloadedAt = time.Now()
+	}
+	// The loss of a peer is a cause of overload, and its last report outlasts it.
+	isLasting := state.memoryLeft > 0 || state.lateTime >= minLateTime && f.hasSparePeerAnsweredSince(state.overloadedAt, sample.delay)
 	if state.stickyMemoryLeft -= sample.elapsed; state.stickyRequestCount.Load() > 0 || state.endedStickyCount.Swap(0) > 0 {
 		state.stickyMemoryLeft = stickyMemory
 	}
@@ -84,11 +93,25 @@ func (f *Forwarder) detectExcessLoad(sample loadSample) bool {
 	return hasExcess
 }
 
-// havePeersSpareTime counts a peer as slow if it has no current report, or the balancer does not use it.
+// hasSpareTime is false if the peer has no current report, or the balancer does not use it.
+func (p *peer) hasSpareTime(ownDelay time.Duration) bool {
+	report, isCurrent := p.getLoad()
+	return isCurrent && report.hasViewers && !report.isFull && report.delay < min(overloadDelay, ownDelay/offloadFactor)
+}
+
+func (f *Forwarder) hasSparePeerAnsweredSince(since time.Time, ownDelay time.Duration) bool {
+	for _, candidate := range *f.peers.Load() {
+		if candidate.hasSpareTime(ownDelay) && candidate.hasAnsweredRequestSince(since) {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *Forwarder) havePeersSpareTime(ownDelay time.Duration) bool {
 	peers, slowCount := *f.peers.Load(), 1
 	for _, candidate := range peers {
-		if report, isCurrent := candidate.getLoad(); !isCurrent || !report.hasViewers || report.isFull || report.delay >= min(overloadDelay, ownDelay/offloadFactor) {
+		if !candidate.hasSpareTime(ownDelay) {
 			slowCount++
 		}
 	}

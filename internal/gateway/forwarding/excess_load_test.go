@@ -140,3 +140,20 @@ func TestGatewayRefusesNoConnectionDuringAResumableUpload(t *testing.T) {
 	slow.BeginStickyRequest()()
 	require.False(t, slow.detectExcessAfter(0, delay, withoutAffinity), "a chunk was between two samples")
 }
+
+func TestGatewayRefusesNoConnectionForAPeerThatHasJustStopped(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	gateways, _ := startGateways(t, 2)
+	for _, gateway := range gateways {
+		gateway.runWithDelay(time.Minute, 0, 0, withoutAffinity)
+	}
+	slow, report := gateways[0], gateways[1].load.current.Load().header
+	other, earlierSentAt := (*slow.peers.Load())[gateways[1].id], time.Now()
+	other.recordLoad(report)
+	require.False(t, slow.detectExcessAfter(time.Second, delay, withoutAffinity))
+	other.recordLoad(report)
+	other.recordAnsweredRequest(earlierSentAt)
+	require.False(t, slow.detectExcessAfter(0, delay, withoutAffinity), "the response may have waited since before the overload")
+	other.recordAnsweredRequest(time.Now())
+	require.True(t, slow.detectExcessAfter(0, delay, withoutAffinity))
+}

@@ -44,6 +44,7 @@ func exchangeReports(gateways []*testGateway) {
 				known.recordLoad(reporter.load.current.Load().header)
 				known.mutex.Lock()
 				known.loadReportedAt = known.loadReportedAt.Add(time.Hour)
+				known.answeredSentAt = known.loadReportedAt
 				known.mutex.Unlock()
 			}
 		}

@@ -43,6 +43,8 @@ type peer struct {
 	answeredAt, slowAt    time.Time
 	load                  loadReport
 	loadReportedAt        time.Time
+	// answeredSentAt is the latest time at which an answered request was sent. The peer was running after it.
+	answeredSentAt time.Time
 }
 
 // SetNodes replaces the known gateways. Calls must not overlap.
@@ -86,6 +88,21 @@ func (p *peer) recordAnswer() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isDown, p.answeredAt = false, time.Now()
+}
+
+// recordAnsweredRequest is recordAnswer for a request that was sent at sentAt.
+func (p *peer) recordAnsweredRequest(sentAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isDown, p.answeredAt = false, time.Now(); sentAt.After(p.answeredSentAt) {
+		p.answeredSentAt = sentAt
+	}
+}
+
+func (p *peer) hasAnsweredRequestSince(since time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.answeredSentAt.Before(since)
 }
 
 func (p *peer) recordSlowTransfer() {

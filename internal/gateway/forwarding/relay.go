@@ -110,7 +110,7 @@ func (f *Forwarder) fetchResponse(ctx context.Context, owner *peer, request *htt
 		cancel()
 	}).Stop()
 
-	pending := f.beginRequest(ctx)
+	pending, sentAt := f.beginRequest(ctx), time.Now()
 	defer pending.body.Release()
 	received, err := owner.roundTrip(ctx, f.newForwardedRequest(owner, request, own, pending.id))
 	f.endRequest(pending)
@@ -119,7 +119,7 @@ func (f *Forwarder) fetchResponse(ctx context.Context, owner *peer, request *htt
 	}
 	defer received.Body.Close()
 	if received.StatusCode < http.StatusBadRequest || received.StatusCode == statusDeclined {
-		owner.recordAnswer()
+		owner.recordAnsweredRequest(sentAt)
 	}
 	owner.recordLoad(received.Header[loadHeader])
 	delete(received.Header, loadHeader)
