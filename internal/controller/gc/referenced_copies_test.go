@@ -15,7 +15,7 @@ func TestRetiredCopyThatARecordNamesIsKept(t *testing.T) {
 	var record *video.Record
 	runWithFixture(t, func(f *fixture) {
 		record = catalogtest.NewRecord("pilot", 1)
-		require.NoError(f, f.catalog.RetireUnknownVersion(f.Context(), record.Reference(), record.Homes[:], 0))
+		require.NoError(f, f.catalog.RetireUnknownVersion(f.Context(), record.Reference(), record.Homes[:], record.GetCommitOrder()))
 		require.NoError(f, f.catalog.BeginUpload(f.Context(), record.Reference(), record.Homes[:]))
 		require.NoError(f, catalogtest.CommitIntent(f.Context(), f.catalog, record, retention))
 	}, func(f *fixture) {

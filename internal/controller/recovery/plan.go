@@ -250,6 +250,9 @@ func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *merg
 		recovery.Removed = append(recovery.Removed, merged.stored)
 	} else if _, isRetired := p.retiredCopies[merged.version]; !isRetired {
 		setEntry(&recovery.UnknownCopies, merged.version, merged.listCopies())
+		if merged.order == 0 && merged.removalOrder == video.UncommittedRemovalOrder {
+			setEntry(&recovery.IsUncommitted, merged.version, true)
+		}
 	}
 }
 

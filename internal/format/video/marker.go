@@ -1,6 +1,7 @@
 package video
 
 import (
+	"math"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -8,6 +9,9 @@ import (
 
 // NoFragment is the Key.Fragment of a marker on a node that is no home of the version.
 const NoFragment = 255
+
+// UncommittedRemovalOrder is the Marker.RemovalOrder of a version that never had a record, such as an aborted upload.
+const UncommittedRemovalOrder = math.MaxInt64
 
 // Marker is a storage node's note of a write to one video. It is written after the catalog's
 // transaction, and read only to rebuild the catalog. Markers may be repeated, and merged in any order.

@@ -148,8 +148,17 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record, mayBeC
 func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Reference, copies []video.Copy, commitOrder uint64) error {
 	shard := c.getShard(reference.ID)
 	operations := []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: c.Now()})}
-	if reference.ID != "" {
+	site, err := c.GetSite(ctx)
+	if err != nil {
+		return err
+	}
+	// The removal of an interrupted copy would count as the purge of the primary's version.
+	if isInterruptedCopy := site.IsStandby && commitOrder == 0; reference.ID != "" && !isInterruptedCopy {
 		operations = append(operations, putRemovedVersion(reference, max(commitOrder, schema.EncodeTime(c.Now()))))
+	}
+	if reference.ID != "" && commitOrder == 0 { // WasCommitted would take the removal for the proof of a commit.
+		aborted := UploadIntent{State: UploadAborted, Deadline: c.Now().Add(RecoveredRetention)}
+		operations = append(operations, clientv3.OpPut(schema.FormatVersionKey(schema.UploadPrefix, reference), schema.EncodeValue(aborted)))
 	}
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		state, err := shard.readState(ctx, reference.ID)

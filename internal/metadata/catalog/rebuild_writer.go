@@ -33,6 +33,8 @@ type VideoRecovery struct {
 	// Removed are versions of the state, and UnknownCopies the files of deleted versions without a record.
 	Removed       []*VersionState
 	UnknownCopies map[video.Version][]video.Copy
+	// IsUncommitted has those of UnknownCopies that never had a record. A record of their removal would show a commit and a purge.
+	IsUncommitted map[video.Version]bool
 	// Records are new or changed, and become current unless they have an ExpiresAt.
 	Records      []*video.Record
 	Patterns     map[video.Version]*video.PatternChange
@@ -258,11 +260,14 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	}
 	for version, copies := range recovery.UnknownCopies {
 		reference := video.Reference{ID: state.ID, Version: version}
-		if len(copies) == 0 { // Unread nodes may have files, and read replicas have no markers.
-			steps = append(steps, []clientv3.Op{putTombstone(version, now), putRemovedVersion(reference, removalOrder)})
-		} else {
-			steps = append(steps, []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now}), putRemovedVersion(reference, removalOrder)})
+		step := []clientv3.Op{putTombstone(version, now)} // Unread nodes may have files, and read replicas have no markers.
+		if len(copies) > 0 {
+			step[0] = putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now})
 		}
+		if !recovery.IsUncommitted[version] {
+			step = append(step, putRemovedVersion(reference, removalOrder))
+		}
+		steps = append(steps, step)
 	}
 	for version, patterns := range recovery.Patterns {
 		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, patterns.Patterns, patternOrder{Order: patterns.Order}))

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"math"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -40,7 +39,7 @@ func (c *Catalog) ListRemovalMarkers(ctx context.Context, shardIndex int, refere
 				markers.Successor = []video.Marker{videostate.NewDeletionMarker(reference.ID, order, state.TrashOrder > 0)}
 			}
 		}
-		removal := schema.Deletions{ErasureOrder: math.MaxInt64} // for a version that never had a record
+		removal := schema.Deletions{ErasureOrder: video.UncommittedRemovalOrder}
 		_, err = schema.DecodeOptionalValue(results[3], &removal)
 		markers.Removed = append(markers.Removed, videostate.NewRemovalMarker(reference, removal.GetLastOrder()))
 		return err

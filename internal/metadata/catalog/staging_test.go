@@ -20,6 +20,13 @@ func TestCommitIsRecognizedWithoutItsIntent(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, wasCommitted, "the purge of uncommitted files")
 
+	ambiguous := catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, client.RetireUnknownVersion(ctx, ambiguous.Reference(), ambiguous.Homes[:], 0))
+	require.NoError(t, client.ExpireUpload(ctx, ambiguous.Reference(), time.Now().Add(24*time.Hour)))
+	wasCommitted, err = client.WasCommitted(ctx, ambiguous.Reference(), 1)
+	require.NoError(t, err)
+	require.False(t, wasCommitted, "the purge of files without a commit order, after a later write")
+
 	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
 	wasCommitted, err = client.WasCommitted(ctx, committed.Reference(), 1)
 	require.NoError(t, err)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -203,7 +202,7 @@ func (s *Store) getLatestTime() int64 {
 // getEventTime returns the cluster's time of the removal, change of public files or request in marker, in Unix seconds, or 0.
 // It dates a marker that no poll has preceded. An order is at least the cluster's time of its write.
 func getEventTime(marker *video.Marker) (seconds int64) {
-	if marker.IsDeleted && marker.RemovalOrder != math.MaxInt64 { // That is the order of a version that never had a record.
+	if marker.IsDeleted && marker.RemovalOrder != video.UncommittedRemovalOrder {
 		seconds = int64(max(marker.CommitOrder, marker.RemovalOrder) / uint64(time.Second))
 	} else if marker.PatternChange != nil {
 		seconds = marker.PatternChange.Order / int64(time.Second)

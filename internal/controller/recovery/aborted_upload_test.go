@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+)
+
+// Staging takes a recorded removal for the proof of a commit, and a mirror takes it for a purge.
+func TestRebuildRecordsNoRemovalOfAnAbortedUpload(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		ctx := f.Context()
+		f.publishMarkers()
+		erased := f.uploadVideo("pilot", 1, 0)
+		f.deleteVideo("pilot")
+		aborted := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+		require.NoError(f, f.catalog.BeginUpload(ctx, aborted.Reference(), aborted.Homes[:]))
+		require.NoError(f, f.catalog.AbortUpload(ctx, aborted.Reference()))
+		current := f.uploadVideo("pilot", 1, 0)
+		_, err := PublishRemovals(ctx, f.catalog, f.pollFleet(), f.catalog.GetShardIndex("pilot"), []video.Reference{aborted.Reference()})
+		require.NoError(f, err)
+		for range 2 {
+			f.recoverCatalog(nil)
+			f.requireCurrent(current)
+			state, err := f.catalog.GetVideoState(ctx, "pilot")
+			require.NoError(f, err)
+			require.Equal(f, []video.Version{erased.Version}, slices.Collect(maps.Keys(state.RemovalOrders)))
+			require.Len(f, state.Versions, 1)
+			wasCommitted, err := f.catalog.WasCommitted(ctx, aborted.Reference(), 1)
+			require.NoError(f, err)
+			require.False(f, wasCommitted)
+		}
+	})
+}
+
+func TestStandbyRecordsNoPurgeOfAnInterruptedCopy(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(f *fixture) {
+		_, err := f.catalog.EditSite(f.Context(), func(state *catalog.SiteState) error {
+			state.IsStandby = true
+			return nil
+		})
+		require.NoError(f, err)
+		require.NoError(f, f.purgeAmbiguousVersion(f.storeFiles(catalogtest.NewRecord("pilot", 1))))
+		state, err := f.catalog.GetVideoState(f.Context(), "pilot")
+		require.NoError(f, err)
+		require.Empty(f, state.RemovalOrders)
+	})
+}
