@@ -1163,7 +1163,7 @@ components:
           items: {type: array, items: {type: string}}
         replicas: {type: array, items: {type: string}, description: The servers that hold read replicas of the video.}
         replica_bytes: {type: integer, format: int64, description: The approximate size of its read replicas.}
-        warnings: {type: array, items: {type: string}, description: What is stored but not served or impairs playback. Absent from lists.}
+        warnings: {type: array, items: {type: string}, description: "What is stored but not served or impairs playback. Lists have it only for a record that cannot be decoded, whose version is empty."}
         replaced: {$ref: "#/components/schemas/Version"}
         replaced_track: {type: object, description: The file with other content that the upload of a track replaced., properties: {name: {type: string}, size: {type: integer, format: int64}}}
     Version:
