@@ -7,7 +7,7 @@
 **Cause.** The delete of an absent video leaves no record, and that route did not know the keys.
 
 **Fix.** If the video is absent and the cluster has had a bucket, the delete asks each gateway whether a single file of that ID is in progress. It is recorded if one has such a file or is silent for 2 s.
-This precedes the delete itself, because a retry is answered from the receipt and would skip a later step.
+The question precedes the delete, because a retry is answered from the receipt and would skip a later step.
 
 **Test.** `TestEncoders/DeleteOfAWaitingFile`, which failed without the fix, and `/DeleteOfAnUnreadFile`.
 

@@ -19,7 +19,7 @@ With ffmpeg 5.1, as HLS, as an HLS ladder and as DASH: one run, two on one gatew
 
 **Rejected.** Dropping the pipelined write would lose it where it really is the later one, as in a long run beside another writer.
 
-**Cost.** Three more fields in a staged object of a persistent connection, which v0.8.0 ignores. If ffmpeg rightly replaces a key that another client wrote during its run, the commit gets 409 too.
+**Cost.** Up to three more fields in a staged object from ffmpeg, which v0.8.0 ignores. If ffmpeg rightly replaces a key that another client wrote during its run, the commit gets 409 too.
 
 **Open** if the first gateway is paused, so that it accepts ffmpeg's connections only after the later write. `TestEncoders/RunAfterAPipeline/PausedGateway` is the expected failure.
 The kernel knows a connection's age, but only in ticks of up to 10 ms, in which ffmpeg opens many. Using it was not tried.

@@ -50,6 +50,7 @@ func TestEncoders(t *testing.T) {
 	t.Run("DeleteOfAWaitingFile", h.testDeleteOfAWaitingFile)
 	t.Run("DeleteOfAnUnreadFile", h.testDeleteOfAnUnreadFile)
 	t.Run("KilledGateway", h.testKilledGateway)
+	t.Run("ShutdownDuringAPipeline", h.testShutdownDuringAPipeline)
 	t.Run("DiscardBeforeRestart", h.testDiscardBeforeRestart)
 	t.Run("Demotion", h.testLossDuringDemotion)
 	t.Run("DemotionDuringTheLastChunk", h.testDemotionDuringTheLastChunk)
@@ -310,6 +311,14 @@ func (h *harness) testRunAfterAPipeline(t *testing.T) {
 		h.encodeObjects(t, buildSecondEncoding(prefix))
 		h.requirePublished(t, prefix, buildSecondEncoding(prefix))
 	})
+	t.Run("ThirdRun", func(t *testing.T) {
+		const prefix = "vod/third/"
+		h.sendPipeline(t, 0, prefix, buildPackage(prefix, 3))
+		h.encodeObjects(t, buildSecondEncoding(prefix))
+		time.Sleep(300 * time.Millisecond) // ffmpeg starts.
+		h.sendPipeline(t, 0, prefix, buildPackage(prefix, 3))
+		h.requirePublished(t, prefix, buildPackage(prefix, 3))
+	})
 	t.Run("OtherGateway", h.testWriteDuringAPipeline)
 	t.Run("PausedGateway", func(t *testing.T) {
 		const prefix, key = "vod/paused/", "vod/paused/r/2.ts"
@@ -438,14 +447,22 @@ func (h *harness) testDeleteOfAnUnreadFile(t *testing.T) {
 	for _, key := range keys[:2] { // The first delete waits 2 s for the paused gateway.
 		assert.NoError(t, h.endpoints[1].RemoveObject(t.Context(), bucket, key, minio.RemoveObjectOptions{}))
 	}
-	status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/unread-absent", h.Token, nil)
-	assert.Equal(t, http.StatusNoContent, status, body)
+	for _, id := range []string{"unread-absent", "unread-replacement"} {
+		status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/"+id, h.Token, nil)
+		assert.Equal(t, http.StatusNoContent, status, body)
+	}
 	command := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), "delete", "unread-unknown", "--gateway", h.Gateways[1], "--token", h.Token)
 	output, _ := command.CombinedOutput() // It reports a mistyped ID.
 	require.NoError(t, h.Signal("gateway-0", syscall.SIGCONT))
 	for index, connection := range connections[:3] {
 		assert.Equal(t, http.StatusConflict, readStatus(t, connection), keys[index])
 	}
+	var changes string
+	require.Eventually(t, func() bool {
+		_, changes = sendRequest(t, http.MethodGet, h.Gateways[1]+"/v1/changes?limit=1000", h.Token, nil)
+		return strings.Count(changes, `"unread-replacement"`) >= 3
+	}, waitTimeout, pollInterval)
+	assert.Equal(t, 3, strings.Count(changes, `"unread-replacement"`), "entries of one upload and two deletes: %s", changes)
 	t.Run("Command", func(t *testing.T) {
 		if readStatus(t, connections[3]) == http.StatusOK {
 			require.Contains(t, string(output), "not found")
@@ -500,6 +517,21 @@ func (h *harness) testKilledGateway(t *testing.T) {
 	h.requireCommitResult(t, prefix, http.StatusConflict, prefix+"empty")
 	h.encodeObjects(t, objects)
 	h.requirePublished(t, prefix, objects)
+}
+
+// testShutdownDuringAPipeline stops the gateway between two of ffmpeg's requests.
+func (h *harness) testShutdownDuringAPipeline(t *testing.T) {
+	const prefix, key = "vod/shutdown/", "vod/shutdown/first"
+	h.commitFirstEncoding(t, prefix)
+	connection, err := net.Dial("tcp", h.getS3Address())
+	require.NoError(t, err)
+	_, err = connection.Write(bytes.Repeat(h.formatPut(key, nil, persistentHeaders), 2000))
+	require.NoError(t, errors.Join(err, connection.Close()))
+	require.Eventually(t, func() bool { return len(listObjects(t, h.endpoints[1], key)) == 1 }, waitTimeout, 20*time.Millisecond)
+	h.Terminate("gateway-0")
+	h.RestartAndWait(t, "gateway-0")
+	h.requireCommitResult(t, prefix, http.StatusConflict, key)
+	h.waitForIntents(t, 0)
 }
 
 func (h *harness) testDiscardBeforeRestart(t *testing.T) {

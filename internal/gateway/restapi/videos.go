@@ -35,12 +35,11 @@ func (s *Server) getVideo(writer http.ResponseWriter, request *http.Request, id 
 }
 
 func (s *Server) deleteVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	if precondition.Check(nil) == nil {
-		if err := s.Staging.StopPendingFiles(request.Context(), id); err != nil {
-			return err
-		}
+	runDelete := s.Catalog.DeleteVideoIf
+	if s.Staging.MayAwaitFirstFile(request.Context(), id) {
+		runDelete = s.Catalog.DeleteVideoAndRecord
 	}
-	if err := s.Videos.DeleteVideo(request.Context(), id, precondition); err != nil {
+	if err := runDelete(request.Context(), id, precondition); err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -26,6 +26,8 @@ const (
 // each write without waiting for the last response, so only that order tells which version of a playlist is the last.
 type listener struct {
 	net.Listener
+	// reportUnreadWrites takes the pipelinePath of a connection that is closed with unread requests.
+	reportUnreadWrites func(lastPath string)
 	// pipelines has each *connection with a pipelinePath as a key.
 	pipelines sync.Map
 
@@ -106,6 +108,8 @@ type connection struct {
 	omitsResponses bool
 	// owesResponse means that nothing has been sent since beginRequest.
 	owesResponse bool
+	// hasInputEnded means that a read has failed, so the client has closed the connection or is idle.
+	hasInputEnded bool
 }
 
 func findConnection(wrapped net.Conn) *connection {
@@ -133,7 +137,7 @@ func (c *connection) Read(destination []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.readDuration += time.Since(c.readingSince)
-	c.readingSince = time.Time{}
+	c.readingSince, c.hasInputEnded = time.Time{}, err != nil
 	return count, err
 }
 
@@ -179,7 +183,20 @@ func (c *connection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// getUnreadPath returns pipelinePath if requests may follow that nobody has read, as at a shutdown, and otherwise "".
+func (c *connection) getUnreadPath() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pipelinePath == "" || !c.owesResponse || c.hasInputEnded || !c.hasEvent(unix.POLLIN) {
+		return ""
+	}
+	return c.pipelinePath
+}
+
 func (c *connection) Close() error {
+	if path := c.getUnreadPath(); path != "" {
+		c.listener.reportUnreadWrites(path)
+	}
 	c.register()
 	c.setPipelinePath("")
 	c.listener.pipelines.Delete(c)

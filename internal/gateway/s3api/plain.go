@@ -72,8 +72,7 @@ func (s *server) runPlainRequest(request fiber.Ctx) (err error) {
 		return runVoidWrite(s, request.RequestCtx(), scopes, nil, func(context.Context, options) error { return err })
 	}
 	isFromFFmpeg := strings.HasPrefix(request.Get("User-Agent"), ffmpegAgentPrefix)
-	isPersistent := isFromFFmpeg && !request.Request().ConnectionClose() && !staging.IsCommitName(key)
-	if isPersistent {
+	if isFromFFmpeg && !request.Request().ConnectionClose() && !staging.IsCommitName(key) {
 		own.setPipelinePath(path)
 	} else {
 		own.setPipelinePath("")
@@ -86,7 +85,7 @@ func (s *server) runPlainRequest(request fiber.Ctx) (err error) {
 	write := s.Store.BeginPlainWrite(bucket, key, method == http.MethodDelete, isFromFFmpeg)
 	markBegun()
 	own.register()
-	if isPersistent {
+	if isFromFFmpeg {
 		write.SetConnection(&own.origin, own.beginRequest())
 	}
 	stopWatching := watchClient(own, write, isFromFFmpeg)

@@ -66,7 +66,11 @@ func Serve(ctx context.Context, socket net.Listener, config Config) error {
 	}
 	own := descriptors.NewFixedPool(getMaxConnectionCount(descriptors.GetUsage().Limit))
 	limited := descriptors.LimitConnections(ctx, socket, own, config.Connections)
-	ordered := &listener{Listener: limited}
+	ordered := &listener{Listener: limited, reportUnreadWrites: func(lastPath string) {
+		if ctx.Err() != nil { // Otherwise the input may be only the end of a TLS connection.
+			config.Store.ReportUnreadWrites(lastPath)
+		}
+	}}
 	config.Barrier.listener.Store(ordered)
 	var accepted net.Listener = ordered
 	if config.TLS != nil {

@@ -26,7 +26,7 @@ type arrival struct {
 	// clusterTime is startedAt by the cluster's clock, or 0 before getClusterTime.
 	clusterTime   position
 	isPutOfFFmpeg bool
-	// connection is nil unless ffmpeg has sent the PUT on a persistent one.
+	// connection is nil unless ffmpeg has sent the PUT.
 	connection  *Connection
 	isPipelined bool
 	// sentAt is when ffmpeg may have finished sending a single file. checkView refuses that file, and is nil for other writes.

@@ -14,7 +14,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/kv"
-	"github.com/sovira/vodstore/internal/metadata/registry"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -169,20 +168,14 @@ func (s *Store) HasPendingFile(videoID string) bool {
 	})
 }
 
-// StopPendingFiles precedes a delete of videoID, which leaves no record if the video is absent. It records one if ffmpeg's file may wait in a gateway.
-func (s *Store) StopPendingFiles(ctx context.Context, videoID string) error {
+// MayAwaitFirstFile reports whether videoID is absent while ffmpeg's file of it may wait in a gateway. Only a recorded delete stops that.
+func (s *Store) MayAwaitFirstFile(ctx context.Context, videoID string) bool {
 	lookupContext, cancel := context.WithTimeout(ctx, absenceCheckTimeout)
 	defer cancel()
 	if lookup, err := s.Videos.Catalog.LookUpVideo(lookupContext, videoID); err == nil && lookup.Current != nil {
-		return nil
+		return false
 	} else if _, err := s.Videos.Catalog.GetVideo(lookupContext, GetBucketLogID()); errors.Is(err, kv.ErrNotFound) || err != nil && !s.ServesS3 {
-		return nil
-	} else if !s.HasPendingFile(videoID) && !s.MayPeerHaveFile(ctx, videoID) {
-		return nil
+		return false
 	}
-	// The delete itself stores the receipt of the request, and is always recorded during a rebuild.
-	if err := s.Videos.Catalog.RecordAbsentDelete(catalog.WithAttempt(ctx, nil), videoID); !errors.Is(err, registry.ErrRebuilding) {
-		return err
-	}
-	return nil
+	return s.HasPendingFile(videoID) || s.MayPeerHaveFile(ctx, videoID)
 }

@@ -2,7 +2,9 @@ package staging
 
 import (
 	"cmp"
+	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -11,7 +13,7 @@ import (
 // ffmpeg exits while its persistent connection still has unread requests. Each was sent at an unknown time after the
 // connection began, so it may be older than any write of its key since then.
 
-// Connection is a persistent connection of ffmpeg. Only the handler of its current request may use it.
+// Connection is a connection of ffmpeg. Only the handler of its current request may use it.
 type Connection struct {
 	AcceptedAt time.Time
 	// clusterTime is converted once, because it also identifies the connection.
@@ -25,6 +27,15 @@ func (w *PlainWrite) SetConnection(connection *Connection, isPipelined bool) {
 	}
 }
 
+// ReportUnreadWrites takes the bucket/key of the last request of a pipeline that the gateway has closed. That key stands for
+// the unknown ones that follow, so it counts as lost.
+func (s *Store) ReportUnreadWrites(lastPath string) {
+	bucket, key, _ := strings.Cut(lastPath, "/")
+	write := s.BeginPlainWrite(bucket, key, false, true)
+	write.MarkUnattended()
+	write.End(net.ErrClosed)
+}
+
 func (s *Store) getConnectionTime(connection *Connection) position {
 	if connection.clusterTime == 0 {
 		connection.clusterTime = s.convertToClusterTime(connection.AcceptedAt)
@@ -36,7 +47,7 @@ func (s *Store) getConnectionTime(connection *Connection) position {
 func (o *Object) recordLaterWrite(previous *Object) {
 	switch {
 	case previous == nil || !o.IsPipelined:
-	case cmp.Or(previous.ConnectedAt, previous.ArrivedAt, previous.Position) > o.ConnectedAt:
+	case cmp.Or(previous.ConnectedAt, previous.Position) > o.ConnectedAt:
 		o.LaterETag = previous.ETag
 	case previous.ConnectedAt == o.ConnectedAt:
 		o.LaterETag = previous.LaterETag

@@ -36,7 +36,7 @@ type Object struct {
 	OverwrittenAt position `cbor:"14,keyasint,omitempty"`
 	// RollbackOrder of a deletion is that of its view. A later rollback undoes it, also one to the same version.
 	RollbackOrder uint64 `cbor:"15,keyasint,omitempty"`
-	// ConnectedAt is the start of the persistent connection on which ffmpeg has sent a staged object.
+	// ConnectedAt is the start of the connection on which ffmpeg has sent a staged object.
 	ConnectedAt position `cbor:"16,keyasint,omitempty"`
 	IsPipelined bool     `cbor:"17,keyasint,omitempty"`
 	// LaterETag is that of the write after ConnectedAt that a pipelined connection has overwritten.

@@ -42,6 +42,12 @@ func (c *Catalog) SalvageErasure(ctx context.Context, id string, precondition vi
 	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: videostate.Delete{Order: order}}).runDelete)
 }
 
+// DeleteVideoAndRecord is DeleteVideoIf that raises the deletion order of an absent video too, which stops an upload that waits.
+func (c *Catalog) DeleteVideoAndRecord(ctx context.Context, id string, precondition video.Precondition) error {
+	action := videostate.Delete{TrashRetention: c.trashRetention, MayLackVersions: true}
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition, action: action}).runDelete)
+}
+
 // RecordAbsentDelete raises the deletion order of id, unless it has a current version.
 func (c *Catalog) RecordAbsentDelete(ctx context.Context, id string) error {
 	action := videostate.Delete{TrashRetention: c.trashRetention, MayLackVersions: true}
