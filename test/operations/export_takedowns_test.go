@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -142,8 +145,16 @@ func testOldCheckpointStartsComparison(t *testing.T, f *exportFixture) {
 	f.source.requireSuccess(t, "files", "hide", "upgraded", "--pattern=stills")
 	f.source.requireSuccess(t, "delete", "upgraded")
 	f.mirror("0 failed")
-	f.removeField("records/upgraded.json", "hides")
 	f.removeField("state/0-of-1.json", "cluster_id")
+	gateway, err := url.Parse(f.source.cluster.Gateways[0])
+	require.NoError(t, err)
+	oldRoutes := http.NewServeMux()
+	oldRoutes.Handle("/", httputil.NewSingleHostReverseProxy(gateway))
+	oldRoutes.Handle("/v1/mirror/deleted-ids", http.NotFoundHandler())
+	oldGateway := httptest.NewServer(oldRoutes)
+	defer oldGateway.Close()
+	f.mirror("0 failed", "--gateway="+oldGateway.URL, "--token="+f.source.cluster.Token)
+	f.removeField("records/upgraded.json", "hides")
 	f.repeatRestore()
 	require.Equal(t, f.getHides(f.source, "upgraded"), f.getHides(f.target, "upgraded"))
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+
+	"github.com/sovira/vodstore/client"
 )
 
 const deletedIDsPerPage = 1000
@@ -12,7 +15,10 @@ const deletedIDsPerPage = 1000
 func (e *exporter) exportDeletedIDs(ctx context.Context) error {
 	for after := ""; ; {
 		page, err := e.client.ListDeletedIDs(ctx, after, deletedIDsPerPage)
-		if err != nil {
+		if client.HasStatus(err, http.StatusNotFound) {
+			e.progress.ClusterID = "" // The gateway runs v0.8.0, so the next run must compare again.
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("list the deleted videos: %w", err)
 		} else if err := e.processIDs(ctx, page.IDs, e.exportDeletedID); err != nil || page.NextAfter == "" {
 			return err

@@ -22,7 +22,7 @@ const (
 
 // progress is the checkpoint of one shard. It follows the work that it covers, which can be repeated.
 type progress struct {
-	// ClusterID is empty in a checkpoint of v0.8.0.
+	// ClusterID is empty if the exporter or the gateway ran v0.8.0.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Cursor is the position in the change log.
 	Cursor string `json:"cursor"`
