@@ -21,7 +21,7 @@ func (g *gateway) newStagingStore(ctx context.Context, barrier *s3api.Barrier) *
 	store := staging.New(ctx, staging.Config{
 		Videos: g.videos, CheckReady: g.checkStagingReady, MemoryBytes: divideMemory(&g.config).uploads / stagingMemoryDivisor,
 		CheckWritable: g.rest.Site.CheckWritable, Pauses: &g.pauses,
-		WaitForRequests: barrier.WaitForRequests, SettlePeerWrites: g.settlePeerWrites, MayPeerHaveFile: g.mayPeerHaveFile, ServesS3: g.config.S3Listen != "",
+		WaitForRequests: barrier.WaitForRequests, SettlePeerWrites: g.settlePeerWrites, HasPeerPendingFile: g.hasPeerPendingFile, ServesS3: g.config.S3Listen != "",
 		IntentDirectory: filepath.Join(string(g.config.SpoolDir), "s3-writes-"+g.node.Name),
 	})
 	g.handleSettleRequests(store)

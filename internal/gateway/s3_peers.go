@@ -81,8 +81,8 @@ func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) (hasS
 	return hasTimedOut.Load(), err
 }
 
-// mayPeerHaveFile skips a gateway that refuses the call, because the files of a process end with it.
-func (g *gateway) mayPeerHaveFile(ctx context.Context, videoID string) bool {
+// hasPeerPendingFile skips the gateways that do not answer, or each delete of an absent video would be logged meanwhile.
+func (g *gateway) hasPeerPendingFile(ctx context.Context, videoID string) bool {
 	ctx, cancel := context.WithTimeout(ctx, settleHeartbeatTimeout)
 	defer cancel()
 	if g.registry.WaitUntilLoaded(ctx) != nil {
@@ -95,7 +95,7 @@ func (g *gateway) mayPeerHaveFile(ctx context.Context, videoID string) bool {
 			continue
 		}
 		group.Go(func() {
-			if result, err := pendingFileProcedure.Call(ctx, g.node.Client, peer.Address, &pendingFileRequest{VideoID: videoID}); err == nil && result.IsPending || err != nil && ctx.Err() != nil {
+			if result, err := pendingFileProcedure.Call(ctx, g.node.Client, peer.Address, &pendingFileRequest{VideoID: videoID}); err == nil && result.IsPending {
 				isPending.Store(true)
 			}
 		})

@@ -6,13 +6,16 @@
 
 **Cause.** The delete of an absent video leaves no record, and that route did not know the keys.
 
-**Fix.** If the video is absent and the cluster has had a bucket, the delete asks each gateway whether a single file of that ID is in progress. It is recorded if one has such a file or is silent for 2 s.
+**Fix.** If the video is absent and the cluster has had a bucket, the delete asks each gateway whether a single file of that ID is in progress. It is recorded if one has such a file.
 The question precedes the delete, because a retry is answered from the receipt and would skip a later step.
 
-**Test.** `TestEncoders/DeleteOfAWaitingFile`, which failed without the fix, and `/DeleteOfAnUnreadFile`.
+**Test.** `TestEncoders/DeleteOfAWaitingFile`, which failed without the fix.
 
-**Cost.** One more read for each delete. That of an absent video takes another read, and with buckets one call to each gateway. While metadata is unavailable, a delete starts 0.5 s later.
+**Cost.** One more read for each delete. That of an absent video takes another read, and with buckets one call to each gateway, which waits 2 s for a silent one. While metadata is unavailable, a delete starts 0.5 s later.
 
-**Open.** `vodstore delete` looks the ID up first, and fails with "not found" without sending a delete. `TestEncoders/DeleteOfAnUnreadFile/Command` is the expected failure.
+**Open** if the gateway with the file is silent. `TestEncoders/DeleteOfAnUnreadFile/AbsentVideo` is the expected failure. `4e4d13ae` recorded the delete then too, which stopped the file.
+But `run_history.py` found entries in the change log for IDs without a video or a file while a gateway was cut off, so that was undone. The S3 delete keeps that rule, because its key names a single file.
+
+`vodstore delete` also looks the ID up first, and fails with "not found" without sending a delete.
 Sending it anyway was not built: a mirrored cluster records every delete, so a mistyped ID could take a video of the other site down while the command reports a failure.
 By reading, a [repeated S3 delete](unread_file_undoes_delete.md) of a video in the trash also misses a file in a silent gateway.

@@ -436,7 +436,7 @@ func (h *harness) testDeleteOfAWaitingFile(t *testing.T) {
 
 // testDeleteOfAnUnreadFile deletes through the second gateway while ffmpeg's files are in the sockets of the first, which is paused.
 func (h *harness) testDeleteOfAnUnreadFile(t *testing.T) {
-	keys := []string{"files/unread-first.mp4", "files/unread-replacement.mp4", "files/unread-absent.mp4", "files/unread-unknown.mp4"}
+	keys := []string{"files/unread-first.mp4", "files/unread-replacement.mp4", "files/unread-absent.mp4"}
 	content := encodeShortFile(t)
 	require.NoError(t, putObject(t, h.endpoints[1], keys[1], content))
 	require.NoError(t, h.Signal("gateway-0", syscall.SIGSTOP))
@@ -451,10 +451,8 @@ func (h *harness) testDeleteOfAnUnreadFile(t *testing.T) {
 		status, body := sendRequest(t, http.MethodDelete, h.Gateways[1]+"/v1/videos/"+id, h.Token, nil)
 		assert.Equal(t, http.StatusNoContent, status, body)
 	}
-	command := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), "delete", "unread-unknown", "--gateway", h.Gateways[1], "--token", h.Token)
-	output, _ := command.CombinedOutput() // It reports a mistyped ID.
 	require.NoError(t, h.Signal("gateway-0", syscall.SIGCONT))
-	for index, connection := range connections[:3] {
+	for index, connection := range connections[:2] {
 		assert.Equal(t, http.StatusConflict, readStatus(t, connection), keys[index])
 	}
 	var changes string
@@ -463,10 +461,10 @@ func (h *harness) testDeleteOfAnUnreadFile(t *testing.T) {
 		return strings.Count(changes, `"unread-replacement"`) >= 3
 	}, waitTimeout, pollInterval)
 	assert.Equal(t, 3, strings.Count(changes, `"unread-replacement"`), "entries of one upload and two deletes: %s", changes)
-	t.Run("Command", func(t *testing.T) {
-		if readStatus(t, connections[3]) == http.StatusOK {
-			require.Contains(t, string(output), "not found")
-			t.Skip("known issue delete_of_absent_video_misses_waiting_file: the command has found no video, and the file is published")
+	assert.NotRegexp(t, `"unread-absent","operation":"delete"`, changes)
+	t.Run("AbsentVideo", func(t *testing.T) {
+		if readStatus(t, connections[2]) == http.StatusOK {
+			t.Skip("known issue delete_of_absent_video_misses_waiting_file: the file is published after the delete")
 		}
 	})
 	h.waitForIntents(t, 0)

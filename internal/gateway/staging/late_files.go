@@ -177,5 +177,5 @@ func (s *Store) MayAwaitFirstFile(ctx context.Context, videoID string) bool {
 	} else if _, err := s.Videos.Catalog.GetVideo(lookupContext, GetBucketLogID()); errors.Is(err, kv.ErrNotFound) || err != nil && !s.ServesS3 {
 		return false
 	}
-	return s.HasPendingFile(videoID) || s.MayPeerHaveFile(ctx, videoID)
+	return s.HasPendingFile(videoID) || s.HasPeerPendingFile(ctx, videoID)
 }

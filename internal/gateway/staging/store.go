@@ -54,9 +54,9 @@ type Config struct {
 	WaitForRequests func(ctx context.Context, pathPrefix string) error
 	// SettlePeerWrites calls SettleWrites on the other gateways. hasSilentPeer means that one has timed out, and may have such writes.
 	SettlePeerWrites func(ctx context.Context, pathPrefix string) (hasSilentPeer bool, err error)
-	// MayPeerHaveFile reports whether another gateway has timed out, or its HasPendingFile is true.
-	MayPeerHaveFile func(ctx context.Context, videoID string) bool
-	ServesS3        bool
+	// HasPeerPendingFile calls HasPendingFile on the other gateways.
+	HasPeerPendingFile func(ctx context.Context, videoID string) bool
+	ServesS3           bool
 	// IntentDirectory belongs to this gateway. It is created when needed.
 	IntentDirectory string
 	// Pauses tells how long a commit may have waited in a paused process.
