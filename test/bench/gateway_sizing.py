@@ -75,6 +75,10 @@ def log_gateway(cluster: PlaybackCluster, label: str, counts: collections.Counte
     log_message(f"{label}: peak_mb={read_peak_bytes(cluster.processes['g0'].pid) // 10**6} {values}", format_counts(counts))
 
 
+def count_manifest_reads(cluster: PlaybackCluster) -> int:
+    return int(cluster.get_metrics("g0")["vodstore_gateway_manifest_reads_total"])
+
+
 async def check_playback(cluster: PlaybackCluster, ladders: list[Video], large_videos: list[Video]) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cluster.stop_nodes(cluster.gateways)  # The peak and the counters begin at 0.
@@ -93,17 +97,21 @@ async def check_playback(cluster: PlaybackCluster, ladders: list[Video], large_v
     assert peak_bytes >= audience.counts["admitted"] * LADDER_MEMORY_BYTES, f"the gateway has only {peak_bytes} bytes, so the manifests are smaller than intended"
     await asyncio.sleep(PLAY_SECONDS)
     log_gateway(cluster, "playing", audience.counts)
+    read_count_before = count_manifest_reads(cluster)
     status_lines = await asyncio.to_thread(request_large_segments, cluster, large_paths)
+    read_count_after = count_manifest_reads(cluster)
     log_gateway(cluster, f"large segments {dict(status_lines)}", audience.counts)
     await asyncio.sleep(PLAY_SECONDS / 2)
     log_gateway(cluster, "playing", audience.counts)
 
-    counts, metrics, peak_bytes = audience.counts, cluster.get_metrics("g0"), read_peak_bytes(cluster.processes["g0"].pid)
+    counts, peak_bytes = audience.counts, read_peak_bytes(cluster.processes["g0"].pid)
     check_condition(counts["admitted"] == VIEWER_COUNT, f"{counts['admitted']} viewers were admitted, expected {VIEWER_COUNT}")
     check_condition(not audience.errors and not counts["wrong_segments"] and not counts["stall_seconds"], f"{format_counts(counts)} {list(audience.errors)[:3]}, expected no error, wrong segment or stall")
-    read_count = metrics["vodstore_gateway_manifest_reads_total"]
-    max_read_count = VIEWER_COUNT + 2 * LARGE_VIDEO_COUNT  # The streams of the large videos are idle after their starts, so those are evicted.
-    check_condition(read_count <= max_read_count, f"{read_count:.0f} manifests were read, expected at most {max_read_count}: one for each ladder, and two for each large video")
+    check_condition(read_count_before <= VIEWER_COUNT + LARGE_VIDEO_COUNT, f"{read_count_before} manifests were read before the large segments, expected one for each video")
+    # The streams of the large videos are idle after their starts, so those are evicted.
+    check_condition(read_count_after - read_count_before <= LARGE_VIDEO_COUNT, f"{read_count_after - read_count_before} manifests were read with the large segments, expected at most {LARGE_VIDEO_COUNT}")
+    later_read_count = count_manifest_reads(cluster) - read_count_after
+    check_condition(later_read_count == 0, f"{later_read_count} manifests were read after the large segments, expected 0")
     check_condition(peak_bytes <= CACHE_BYTES + WORKING_BYTES, f"the gateway's peak is {peak_bytes} bytes, expected at most {CACHE_BYTES + WORKING_BYTES}")
 
 

@@ -66,10 +66,17 @@ func TestViewersGatewayReadsTheBytes(t *testing.T) {
 		const seekCount = 80 // Each makes two requests.
 		content := generateContent(11, seekCount*segmentBytes)
 		paths := owner.startStream(t, owner.upload(t, "shared", content))
+		countRelayedSegments := func(index int) int {
+			return owner.selectGateway(index).readCounter(t, "forwarded_bytes_total") / segmentBytes
+		}
+		previousCounts := []int{1: countRelayedSegments(1), 2: countRelayedSegments(2)}
 		for index := seekCount - 1; index >= 0; index-- {
 			gateway, expected := owner.selectGateway(index%gatewayCount), content[index*segmentBytes:][:segmentBytes]
 			require.Equal(t, expected[:10], gateway.get(t, paths[index], "Range", "bytes=0-9").requireStatus(t, http.StatusPartialContent).body)
 			require.True(t, bytes.Equal(expected, gateway.get(t, paths[index]).requireStatus(t, http.StatusOK).body), "segment %d", index)
+		}
+		for index := 1; index < gatewayCount; index++ {
+			require.Greater(t, countRelayedSegments(index), previousCounts[index], "gateway %d relayed no segment, so none of its requests was excess", index)
 		}
 	})
 

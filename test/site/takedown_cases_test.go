@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -212,13 +213,22 @@ func (s *site) applyTakedowns(cases []*takedownCase) {
 // checkCases requires that no issued or new link serves what was taken down, and that each video without a delete or a withdrawal plays.
 func (s *site) checkCases(description string, cases []*takedownCase) {
 	const revocationTimeout = 20 * time.Second
-	startedAt := time.Now()
-	err := forEachCase(cases, s.checkCase)
-	for err != nil && time.Since(startedAt) < revocationTimeout { // A pass has no timeout, because it sends thousands of requests.
-		time.Sleep(time.Second)
-		err = forEachCase(cases, s.checkCase)
+	deadline := time.Now().Add(revocationTimeout)
+	// The deadline applies to each case that fails. A pass has none, because it sends thousands of requests.
+	for {
+		var hasRetried atomic.Bool
+		err := forEachCase(cases, func(c *takedownCase) error {
+			err := s.checkCase(c)
+			for ; err != nil && time.Now().Before(deadline); err = s.checkCase(c) {
+				hasRetried.Store(true)
+				time.Sleep(time.Second)
+			}
+			return err
+		})
+		if !assert.NoError(s.t, err, description) || !hasRetried.Load() {
+			return
+		}
 	}
-	assert.NoError(s.t, err, description)
 }
 
 func (s *site) checkCase(c *takedownCase) error {

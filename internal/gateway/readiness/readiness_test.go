@@ -208,7 +208,7 @@ func TestShortFaultAndSoleGatewayStayReady(t *testing.T) {
 }
 
 func TestSharedStarvationEndsWithTheFirstComparison(t *testing.T) {
-	starved := fault{throttlePeriod: 2 * time.Second, roundTrip: isolationTimeout - time.Millisecond} // At equal times, either timer can fire first.
+	starved := fault{throttlePeriod: 2 * time.Second, roundTrip: 1999 * time.Millisecond} // At 2 s, it would race with isolationTimeout.
 	runSite(t, 2, func(t *testing.T, s *site) {
 		s.setFaults(starved, starved)
 		time.Sleep(12 * time.Second)
