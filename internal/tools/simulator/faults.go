@@ -13,7 +13,7 @@ import (
 // electionDelay is the time until a standby controller leads.
 const electionDelay, restartDuration = 6 * time.Second, time.Second
 
-// applyFault treats every action but "slow" as a stop for the fault's duration.
+// applyFault treats every action but "slow" as a stop for the fault's duration. Only "restart" discards a server's windows.
 func (s *simulation) applyFault(fault scenario.Fault) {
 	switch cluster.Role(fault.Target) {
 	case cluster.RoleMetadata:
@@ -50,6 +50,10 @@ func (s *simulation) impairServer(target *server, fault scenario.Fault) {
 		return
 	}
 	target.stoppedAt = s.Now()
+	if fault.Action == scenario.ActionRestart {
+		target.failPending()
+		target.windows = s.newWindows(target.queue)
+	}
 	s.AfterFunc(fault.Duration, func() { target.stoppedAt = time.Time{} })
 	s.AfterFunc(suspicionDelay, target.failPending)
 }

@@ -42,16 +42,7 @@ type access struct {
 func (s *simulation) newServer(injection api.Injection) *server {
 	created := &server{queue: diskqueue.NewSimulated(&s.clock, s.random), injection: injection}
 	created.queue.SetInjection(created.injection)
-	var memoryBytes int64
-	if s.scenario.HasPhysicalDisks() {
-		_, memoryBytes = s.scenario.ComputeMemoryCaps()
-	}
-	created.windows = readahead.New(readahead.Config{
-		CapacityBytes: memoryBytes, Queue: created.queue, Now: s.Now,
-		ReadBlocks: func(blocks fragmentstore.Range, _ [][]byte) (diskqueue.Access, func(), error) {
-			return diskqueue.Access{Bytes: blocks.Length}, nil, nil
-		},
-	})
+	created.windows = s.newWindows(created.queue)
 	// These stand for the uploads, from which a server first fits its model.
 	for index := range 256 {
 		blockCount := 1 + index%blocksPerTransfer
@@ -61,6 +52,19 @@ func (s *simulation) newServer(injection api.Injection) *server {
 		}})
 	}
 	return created
+}
+
+func (s *simulation) newWindows(queue *diskqueue.Queue) *readahead.Reader {
+	var memoryBytes int64
+	if s.scenario.HasPhysicalDisks() {
+		_, memoryBytes = s.scenario.ComputeMemoryCaps()
+	}
+	return readahead.New(readahead.Config{
+		CapacityBytes: memoryBytes, Queue: queue, Now: s.Now,
+		ReadBlocks: func(blocks fragmentstore.Range, _ [][]byte) (diskqueue.Access, func(), error) {
+			return diskqueue.Access{Bytes: blocks.Length}, nil, nil
+		},
+	})
 }
 
 func (s *server) isSilentFor(duration time.Duration, now time.Time) bool {
