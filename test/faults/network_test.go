@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -39,6 +40,7 @@ func runInNetworkNamespace(t *testing.T, executable string) bool {
 			arguments = append(arguments, fmt.Sprintf("-%s=%s", set.Name, set.Value))
 		}
 	})
+	testcluster.ReservePorts(t) // Other test processes count the clusters by their ports, and cannot see those in the namespace.
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), namespaceVariable+"="+executable)
 	command.Stdout, command.Stderr = t.Output(), t.Output()

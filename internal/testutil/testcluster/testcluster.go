@@ -150,9 +150,10 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 })
 
 // ReservePorts returns the first of 99 ports that no other test uses until t ends. A listener on
-// the block's remaining port is the lock.
+// the block's remaining port is the lock. Without -parallel, a test's first call waits until fewer blocks than cores are reserved.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
+	getDefaultLimiter().admitTest(t)
 	for block := range portBlockCount {
 		port := firstPort + block*portsPerBlock
 		lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
@@ -166,6 +167,18 @@ func ReservePorts(t testing.TB) int {
 	}
 	t.Fatalf("all %d port blocks from port %d are in use", portBlockCount, firstPort)
 	return 0
+}
+
+// countReservedBlocks includes those of other test processes.
+func countReservedBlocks() (blockCount int) {
+	for block := range portBlockCount {
+		if lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+block*portsPerBlock)); err != nil {
+			blockCount++
+		} else {
+			lock.Close()
+		}
+	}
+	return blockCount
 }
 
 // hasListener connects instead of binding, because a concurrent fork would keep a bound port until its exec.
