@@ -24,6 +24,9 @@ import (
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
+// The checks start thousands of streams as fast as they can, which admission refuses once the cores are saturated.
+const noAdmission = "full,no-admission"
+
 // takedownPath is a way to store or restore a video within one cluster.
 type takedownPath struct {
 	name string
@@ -143,9 +146,9 @@ func TestTakedownsHoldOnEveryPath(t *testing.T) {
 // testTakedownsOfCopies follows all cases through a mirror, an export, a failback and a rebuild.
 func testTakedownsOfCopies(t *testing.T) {
 	t.Parallel()
-	first, second := startSites(t, localcluster.Config{ServesS3: true})
+	first, second := startSites(t, localcluster.Config{Policy: noAdmission, ServesS3: true})
 	sourceClock := gofakes3.FixedTimeSource(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)) // No import waits for its objects, and the files of a deleted video expire at once.
-	restored, runner := startSite(t, localcluster.Config{StorageNodes: 12}), &pathRunner{site: first, archive: s3mem.New(s3mem.WithTimeSource(sourceClock))}
+	restored, runner := startSite(t, localcluster.Config{Policy: noAdmission, StorageNodes: 12}), &pathRunner{site: first, archive: s3mem.New(s3mem.WithTimeSource(sourceClock))}
 	require.NoError(t, runner.archive.CreateBucket("archive"))
 	server := httptest.NewServer(gofakes3.New(runner.archive).Server())
 	t.Cleanup(server.Close)
@@ -202,7 +205,7 @@ func testTakedownsOfCopies(t *testing.T) {
 // testTakedownsOfAdoption adopts later versions whose markers are lost.
 func testTakedownsOfAdoption(t *testing.T) {
 	t.Parallel()
-	s, cases := startSite(t, localcluster.Config{StorageNodes: 12}), newTakedownCases("adopted")
+	s, cases := startSite(t, localcluster.Config{Policy: noAdmission, StorageNodes: 12}), newTakedownCases("adopted")
 	s.createCases(cases)
 	s.applyTakedowns(cases)
 	backupPath := filepath.Join(t.TempDir(), "catalog.backup")
@@ -245,7 +248,7 @@ func (s *site) killNodes(names []string) {
 // testTakedownsOfSalvage makes the takedowns on nodes that a rebuild then lacks.
 func testTakedownsOfSalvage(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, localcluster.Config{StorageNodes: 24, ExtraFlags: map[cluster.Role][]string{cluster.RoleController: {"--no-rebalance", "--repair-delay=1h"}}})
+	s := startSite(t, localcluster.Config{Policy: noAdmission, StorageNodes: 24, ExtraFlags: map[cluster.Role][]string{cluster.RoleController: {"--no-rebalance", "--repair-delay=1h"}}})
 	survivors, lost := s.ListNames(cluster.RoleStorage)[:12], s.ListNames(cluster.RoleStorage)[12:]
 	alone, followed, overtaken := newTakedownCases("salvaged"), newTakedownCases("followed"), newTakedownCases("overtaken")
 	cases := slices.Concat(alone, followed, overtaken)
