@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -48,7 +49,7 @@ func waitForRefusals(t *testing.T, origins []harness, paths ...string) {
 }
 
 func TestAvailability(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
 	origins := append(h.listGateways(), harness{Cluster: h.Cluster, gateway: h.StartProxy(t)})
 	content := generateContent(1, 2*segmentBytes)

@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestPeriodEndsWhereNoRecordIsRead(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
 	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}
 

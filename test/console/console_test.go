@@ -78,7 +78,7 @@ func TestConsole(t *testing.T) {
 }
 
 func TestInterruptedPlayback(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	f := startFixture(t)
 	t.Run("BuiltInPlayer", func(t *testing.T) { f.testNetworkOutage(t, nil) })
 	t.Run("HLSPlayer", func(t *testing.T) { f.testNetworkOutage(t, testbrowser.ReadHLSScript(t)) })

@@ -8,11 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestConcurrentImports(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	for name, test := range map[string]func(*importFixture){
 		"receipt": testTakedownInConcurrentImport, "origin": testTakedownInImportWithAnotherWorkDirectory, "paused": testImportDuringPauseOfEncoder,

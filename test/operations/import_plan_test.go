@@ -14,6 +14,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -60,7 +61,7 @@ func editPlan(plan, selector string, replacements ...string) (result string) {
 }
 
 func TestImportPlans(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	for name, test := range map[string]func(*importFixture){
 		"edited": testEditedPlan, "stale": testStalePlan, "sharded": testShardedPlan, "equal": testEqualKeysWithOneID, "written": testImportDuringWrite,

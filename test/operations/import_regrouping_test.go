@@ -7,11 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestImportOmitsDeletedVideoInNewTitle(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	formatMaster := func(variants ...string) []byte { return []byte(formatMultivariantOf(variants...)) }
 	// requireOmission also imports without the receipts, and then without the origins, when only a name relates the title to deletedID.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/testutil/testbrowser"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 const videoPID, audioPID = 0x100, 0x101
@@ -20,7 +21,7 @@ const videoPID, audioPID = 0x100, 0x101
 var nativePlayer = player{name: hlsJS.name, load: `(url) => video.src = url`}
 
 func TestDamagedAndJoinedMediaPlay(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	e := startEnvironment(t)
 	for name, test := range map[string]func(*testing.T){
 		"LostVideoPacket": func(t *testing.T) { e.testLostPacket(t, videoPID, false) }, "LostAudioPacket": func(t *testing.T) { e.testLostPacket(t, audioPID, false) },

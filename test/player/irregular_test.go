@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 const (
@@ -95,7 +97,7 @@ func shortenColorBox(file []byte) []byte {
 }
 
 func TestIrregularFilesPlayToTheEndInSync(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, irregularFixtures, checkContinuousPlayback)
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 const (
@@ -34,7 +35,7 @@ func (e *environment) describeVideo(record *api.Video, path string) *uploadedVid
 }
 
 func TestDASHSubtitlesTitlesAndDRMPlay(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	e := startEnvironment(t)
 	for _, f := range dashFixtures {
 		t.Run(f.name, func(t *testing.T) {

@@ -85,7 +85,7 @@ func (e *environment) upload(t *testing.T, f *fixture, path string) *uploadedVid
 }
 
 func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, fixtures, func(t *testing.T, e *environment, f *fixture, path string) {
 		video := e.upload(t, f, path)
 		t.Run("ffmpeg", func(t *testing.T) { compareWithFFmpeg(t, f, filepath.Join(path, f.entry), video.playlistURL) })

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/testutil/testbrowser"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 // recordScript records 7 s of a canvas and a tone with a keyframe every second, and returns the file in base64.
@@ -31,7 +32,7 @@ const recordScript = `async (mimeType) => {
 
 // Chromium writes H.264 with start codes to Matroska, and its parameter sets only into the frames.
 func TestBrowserRecordingPlays(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, []fixture{{name: "recording.webm"}}, func(t *testing.T, e *environment, f *fixture, path string) {
 		encoded := testbrowser.Evaluate[string](e.chromium.OpenWindow(t), fmt.Sprintf(`(%s)("video/webm;codecs=h264,opus")`, recordScript))
 		recording, err := base64.StdEncoding.DecodeString(encoded)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 const (
@@ -65,7 +66,7 @@ func delayFirstFrameGroup(file []byte) []byte {
 
 // The output of each recommended command must be accepted without a warning, and play.
 func TestRecommendedCommandsWork(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, impairedFixtures, func(t *testing.T, e *environment, f *fixture, path string) {
 		hasSound := slices.ContainsFunc(hashStreams(t, path, "-c copy"), func(stream *hashedStream) bool { return !stream.isVideo })
 		runRecommendedCommand(t, e, f, path, path)
@@ -81,7 +82,7 @@ func TestRecommendedCommandsWork(t *testing.T) {
 }
 
 func TestRecommendedPackagingCommandWorks(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, []fixture{{name: "film.ts", commands: []string{standard}}}, func(t *testing.T, e *environment, _ *fixture, path string) {
 		live := &fixture{name: "package", entry: "media.m3u8", commands: []string{standard + "-hls_flags omit_endlist media.m3u8"}, warnings: []string{"EXT-X-ENDLIST"}}
 		directory := filepath.Join(filepath.Dir(path), "DIRECTORY")

@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 func TestGroupedFramesKeepTheirPresentationTimes(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, []fixture{
 		{name: "closed-gop.ts", commands: []string{picture + h264}},
 		{name: "interlaced.ts", commands: []string{picture + h264 + "-s 160x96 -x264-params open-gop=1:b-adapt=0:interlaced=1"}},
@@ -28,7 +29,7 @@ func TestGroupedFramesKeepTheirPresentationTimes(t *testing.T) {
 }
 
 func TestTransportStreamDurationIncludesAllFrames(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	runFixtures(t, []fixture{
 		{name: "short-video.ts", commands: []string{"-t 8.2 " + standard}},
 		{name: "final-pause.ts", commands: []string{picture + h264 + `-vf select=lt(t\,3)+gt(n\,237) -vsync vfr`}},
@@ -39,7 +40,7 @@ func TestTransportStreamDurationIncludesAllFrames(t *testing.T) {
 }
 
 func TestRemuxKeepsTheChannelLayoutOfAProgramConfigElement(t *testing.T) {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	var layouts []fixture
 	for _, layout := range []string{"quad", "2.1", "6.1"} { // The short audio needs a remux.
 		layouts = append(layouts, fixture{

@@ -40,7 +40,7 @@ type harness struct {
 }
 
 func startHarness(t *testing.T, storageNodeCount int, gatewayFlags ...string) *harness {
-	t.Parallel()
+	testcluster.SetParentParallel(t)
 	flags := map[cluster.Role][]string{cluster.RoleGateway: gatewayFlags}
 	h := &harness{Cluster: testcluster.Start(t, localcluster.Config{StorageNodes: storageNodeCount, Gateways: 2, ShardCount: 2, ServesS3: true, ExtraFlags: flags})}
 	var err error

@@ -14,14 +14,24 @@ import (
 // By default, `go test` runs as many packages as there are cores, and as many tests in each. An idle cluster
 // takes a third of a core, so those clusters would miss their real timeouts.
 var getDefaultLimiter = sync.OnceValue(func() *limiter {
-	created := newLimiter(runtime.GOMAXPROCS(0), func() bool { return countReservedBlocks() < runtime.GOMAXPROCS(0) })
-	flag.Visit(func(set *flag.Flag) {
-		if set.Name == "test.parallel" { // The caller has chosen the concurrency.
-			created.hasIdleCore = func() bool { return true }
-		}
-	})
-	return created
+	coreCount, isUnlimited := runtime.GOMAXPROCS(0), hasParallelFlag()
+	return newLimiter(coreCount, func() bool { return isUnlimited || countReservedBlocks() < coreCount })
 })
+
+// hasParallelFlag reports whether the caller of `go test` has chosen the concurrency.
+func hasParallelFlag() (isSet bool) {
+	flag.Visit(func(set *flag.Flag) { isSet = isSet || set.Name == "test.parallel" })
+	return isSet
+}
+
+// SetParentParallel replaces t.Parallel in a test whose parallel subtests share its cluster. They queue behind all
+// other parallel tests, and the cluster would idle that long, so on few cores t runs before those instead.
+func SetParentParallel(t *testing.T) {
+	const minCoreCount = 8
+	if hasParallelFlag() || runtime.GOMAXPROCS(0) >= minCoreCount {
+		t.Parallel()
+	}
+}
 
 // limiter delays the tests of this process while the machine has no idle core. One always runs, because a package's timeout includes its waits.
 type limiter struct {
