@@ -30,6 +30,7 @@ func TestTrashPage(t *testing.T) {
 	browser.WaitForText("undelete")
 	browser.Do(chromedp.Click(`//tr[.//span[.="erased"]]//button[.="Erase"]`), chromedp.Click(`//dialog//button[.="Erase"]`))
 	browser.WaitForText("Erased erased.")
+	browser.Do(chromedp.WaitNotPresent(`//tr[.//span[.="erased"]]//button`)) // The notice precedes the reload of the list.
 	browser.Do(chromedp.Click(`//button[.="Restore listed"]`), chromedp.Click(`//dialog//button[.="Restore"]`))
 	browser.WaitForText("Restored 1 of 1 video.")
 	browser.WaitForText("No deleted video matches.")
