@@ -32,3 +32,28 @@ It asked whether the test is as strict as before, or follows an intended change 
 | `scenarios/new-cluster-*.yaml` | The overload has the same arrivals and memory, but begins with 88 viewers a disk instead of 220, so its times are not comparable with [the earlier ones](replica-build-rate.md#measurements). The daily cycle has 2.2 times the memory, and lasts 800 s instead of 30 minutes. |
 
 All other changes add checks, turn an expected failure into an assertion, wait until a `SIGSTOP` has taken effect, or follow a signature.
+
+## A second review
+
+Another model, which had written none of them, read five changes that had followed a failure.
+
+| Test | Verdict | Repair |
+| --- | --- | --- |
+| `TestSharedStarvationEndsWithTheFirstComparison` | Laxer. Its round trip followed `isolationTimeout`, so it passed with a timeout of 1.2 s. | The round trip is 1,999 ms, and that mutant fails. |
+| `TestTakedownsHoldOnEveryPath` | Laxer. A forbidden link could play until the end of a long second pass. | A case that fails is repeated at once, and must pass within 20 s of the start. A whole pass without an error must follow. A case that a slow first pass reaches late still has no bound. |
+| `TestViewersGatewayReadsTheBytes` | It passed without any excess request. | Both senders must relay a segment, which the owner delegates unless it is excess. A mutant without excess requests fails. |
+| `test/bench/gateway_sizing.py` | Laxer. Its 12 rereads could be of any video at any time. The large videos' rereads are the intended eviction of idle versions. | It allows them only during the large segments. The recorded run meets that; the script has not run again. |
+| `ReservePorts` | As strict. It selects ports, and no assertion depends on them. | |
+
+It also read the edits of existing tests since `456c904e`, and ran no mutant for them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestPurgeOfExpiredVersionsLogsEachVersion` | It expects the same entries in `PurgesAfterExpiry`, an intended change, and none in `Changes`. |
+| `TestWriteWaitsForTheFirstRequestOfEveryEarlierConnection` | Both former cases remain, for a connection that is being read. |
+| `TestEncoders/RunAfterAPipeline` | The expected failure became an assertion for a pipeline that the test holds back. The remainder has an expected failure with a paused gateway. |
+| `TestEncoders`, the delete of an absent video | It remains an expected failure for a file that its gateway has not read. |
+| `TestRetiredCopyThatARecordNamesIsKept` | Its retirement has a commit order, because one without now aborts the upload. The assertions are the same. |
+| `TestSnapshotOfManyVersionsWithManyPatternsFitsARequest` | This expected failure became tests of whole mirror runs, and a narrower expected failure. |
+
+All other edits add checks, turn an expected failure into an assertion, or follow a signature.

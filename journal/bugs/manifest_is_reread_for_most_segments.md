@@ -28,7 +28,7 @@ so 90 were real, and 2,560 were short videos whose manifests are padded to about
 | 30 s later | 5,544 | 2,674 |
 
 No start was refused, nobody stalled, and 141,896 segments were correct. The peak is the kernel's high-water mark; no cgroup enforced the 8.5 GB.
-The script first allowed one read for each large video, and so failed. Their streams had been idle for 3 minutes, and it now allows two.
+The script first allowed one read for each large video, and so failed. Their streams had been idle for 3 minutes, and it now allows a second one during their segments, but none before or after.
 An earlier run proved nothing: its padding was not stored in the manifests, and the peak was 909 MB. The script now checks that.
 
 **Cost.** Finding a file takes up to 4 µs, and decoding that ladder 9 ms, on busy cores. A playlist of 4 kB or more is decompressed for a request unless another response holds it. No stored format changed.

@@ -55,4 +55,7 @@ vodstore bench scenarios/outage-rolling-restart.yaml --seed 2 --set '{duration: 
 
 With one restart every 5 s, that refused 61 of 233 starts, and nobody stalled. The disks were not idle: they were 0.89 to 0.97 busy, and segments took up to 21 s. Half as many bytes as were played were read and never delivered.
 
+**Test.** `TestStartsAreAdmittedThroughFastRestartsOfStorageNodes` is expected to fail. A simulated restart now discards the server's windows.
+Seeds 1 to 3 then refused 37, 89 and 0 starts at that pace, and none without restarts. The test has seed 2, like the run above.
+
 No change was built. Shorter windows lose less, but by calculation 8 blocks cost 174 ms for each segment at that pace, where 16 cost 159. Only [windows that survive a restart](../slow-recovery.md#a-rolling-restart) would remove the reads.
