@@ -172,3 +172,39 @@ func TestSnapshotOfManyRemovedVersionsFitsARequest(t *testing.T) {
 		t.Skipf("known issue many_versions_stop_mirror: the snapshot has %d bytes, expected at most %d", byteCount, MaxSnapshotListBytes)
 	}
 }
+
+// The sender removes the public file of a replaced version before the release, and the snapshot omits that version's patterns.
+func TestReleasePublishesNoFileOfOutdatedPatterns(t *testing.T) {
+	for _, isMerge := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, 0, videoIDs[:1])
+			defer s.stop()
+			ctx, id := t.Context(), s.ids[0]
+			setPatterns := func(filePath string) {
+				require.NoError(t, s.primary.catalog.EditFiles(ctx, id, video.Precondition{}, func(_ context.Context, files *catalog.FileEdit) error {
+					files.Versions[0].Patterns, files.Versions[1].Patterns = []string{filePath}, []string{filePath}
+					return nil
+				}))
+			}
+			s.runHistory("upload, upload, withdraw")
+			setPatterns(filePaths[0])
+			if s.runHistory("mirror"); isMerge {
+				s.promoteStandby()
+			}
+			setPatterns(filePaths[1])
+			_, err := s.writeRandomly(s.primary, id, "release")
+			require.NoError(t, err)
+			snapshots, err := s.primary.catalog.GetSnapshots(ctx, s.ids)
+			require.NoError(t, err)
+			snapshots[0].LimitPatterns(video.Version{}, 1)
+			state, err := s.standby.catalog.GetSite(ctx)
+			require.NoError(t, err)
+			ticket, err := s.standby.catalog.IssueMirrorTicket(ctx, state)
+			require.NoError(t, err)
+			result, err := s.standby.catalog.ApplySnapshot(ctx, catalog.MirrorRequest{Source: snapshots[0], Ticket: ticket, IsMerge: isMerge, RetainFor: retention})
+			require.NoError(t, err)
+			require.NotNil(t, result.MissingPatterns)
+			require.NotContains(t, s.readPermissions(s.standby, id), "v0/"+filePaths[0], "isMerge=%t", isMerge)
+		})
+	}
+}

@@ -217,6 +217,8 @@ func (m *mirroring) applySteps(ctx context.Context) error {
 	if needsFileStep = needsFileStep || m.Source.Current == nil || !m.Source.GetAvailability().IsZero(); needsFileStep {
 		if err := m.applyFileSteps(ctx); err != nil {
 			return err
+		} else if m.IsMerge && m.result.MissingPatterns != nil && m.Source.Current != nil && m.Copy == nil { // A release would publish the outdated patterns.
+			return nil
 		}
 	}
 	for isConverged := false; !isConverged; {

@@ -40,7 +40,7 @@ func (m *mirroring) prepareFileStep(ctx context.Context) (next *change, isLast b
 		return nil, true, err
 	}
 	m.result.MissingPatterns = m.findMissingPatterns(files, target)
-	isChanged, isLast := editFileStep(files, target, m.result.MissingPatterns != nil)
+	isChanged, isLast := m.editFileStep(files, target)
 	if !isChanged {
 		return nil, true, nil
 	}
@@ -69,14 +69,14 @@ func (m *mirroring) findMissingPatterns(files *FileEdit, target *videostate.Snap
 
 // editFileStep moves files toward target by one transaction. A larger change adds the hides first, then replaces the
 // patterns, and removes hides last, so that no step publishes a file which neither state does.
-func editFileStep(files *FileEdit, target *videostate.Snapshot, lacksPatterns bool) (isChanged, isLast bool) {
+func (m *mirroring) editFileStep(files *FileEdit, target *videostate.Snapshot) (isChanged, isLast bool) {
 	list := files.DenyList
 	list.Entries = target.DenyList.Entries
 	list.IsIncomplete = target.DenyList.IsIncomplete || target.DenyList.Sequence == 0 && list.IsIncomplete
 	hasSameHides := slices.EqualFunc(files.DenyList.Entries, list.Entries, func(a, b video.DenyEntry) bool {
 		return a.Pattern == b.Pattern && slices.Equal(a.Exceptions, b.Exceptions)
 	})
-	updates := listPatternUpdates(files, target, !hasSameHides && len(files.DenyList.Entries) > 0)
+	updates := m.listPatternUpdates(files, target, !hasSameHides && len(files.DenyList.Entries) > 0)
 	if hasSameHides && len(updates) == 0 {
 		return false, true
 	}
@@ -84,7 +84,7 @@ func editFileStep(files *FileEdit, target *videostate.Snapshot, lacksPatterns bo
 	if !list.HasSameContent(&files.DenyList) {
 		listBytes = list.CountBytes()
 	}
-	if isLast = !lacksPatterns && countFittingUpdates(updates, listBytes) == len(updates); isLast {
+	if isLast = m.result.MissingPatterns == nil && countFittingUpdates(updates, listBytes) == len(updates); isLast {
 		files.DenyList = list
 	} else {
 		if files.DenyList.Sequence == 0 { // This step creates the list.
@@ -103,15 +103,16 @@ func editFileStep(files *FileEdit, target *videostate.Snapshot, lacksPatterns bo
 	return true, isLast
 }
 
-// listPatternUpdates skips the versions whose patterns target omits.
-func listPatternUpdates(files *FileEdit, target *videostate.Snapshot, removesHides bool) (updates []patternUpdate) {
+// listPatternUpdates removes outdated patterns whose successors target omits, because the next step may release the video.
+// A merge keeps them, since it compares them with its base.
+func (m *mirroring) listPatternUpdates(files *FileEdit, target *videostate.Snapshot, removesHides bool) (updates []patternUpdate) {
 	for index := range files.Versions {
 		version := &files.Versions[index]
 		mirrored := target.FindVersion(version.Record.Version)
 		switch {
 		case mirrored == nil && removesHides && len(version.Patterns) > 0: // The source could not copy the entries that it has removed into these patterns.
 			updates = append(updates, patternUpdate{version, nil})
-		case mirrored != nil && mirrored.OmittedPatternHash == 0 && !mirrored.HasPatterns(version.Patterns):
+		case mirrored != nil && (mirrored.OmittedPatternHash == 0 || !m.IsMerge && len(version.Patterns) > 0) && !mirrored.HasPatterns(version.Patterns):
 			updates = append(updates, patternUpdate{version, mirrored.Patterns})
 		}
 	}
