@@ -162,6 +162,9 @@ func (e *exporter) recordDelete(ctx context.Context, id string, previous *record
 		return e.updateDeletion(ctx, id, &stored)
 	} else if stored.IsDeleteRestored && previous.DeletedAt.IsZero() && previous.Orders.Delete == stored.Restored.DeleteOrder {
 		return outcomeFailed, errors.New("a restore has deleted it, but the export has a later video, which is kept: run vodstore import again")
+	} else if order := stored.MirroredOrders.Delete; previous.DeletedAt.IsZero() && order > 0 && previous.Orders.Delete == order && previous.Orders.Availability > order {
+		return outcomeOmitted, cmp.Or[error](e.adoptRecord(ctx, id, e.archive.readRecord, e.writeRecord),
+			omission("the other site has stored it again since the delete that this cluster has, so the export keeps it"))
 	}
 	next := *previous
 	if next.addRestrictions(&stored); !next.DeletedAt.IsZero() {

@@ -140,7 +140,7 @@ func (c *Catalog) GetMirroredOrders(ctx context.Context, state *VideoState) (ord
 		return orders, nil
 	}
 	stored, _, err := c.getShard(state.ID).readMirroredOrders(ctx, state.ID)
-	if local.Deletion == stored.Local.Deletion {
+	if local.Deletion == stored.Local.Deletion && local.RepeatedDelete == stored.Local.RepeatedDelete {
 		orders.Deletion = stored.Source.Deletion
 	}
 	if local.Availability == stored.Local.Availability {
