@@ -10,4 +10,4 @@
 
 **Test** `TestRebuildRecordsNoRemovalOfAnAbortedUpload`, `TestStandbyRecordsNoPurgeOfAnInterruptedCopy`, and the script.
 
-**Cost** One read of the site's role for each purged ambiguous version. A purge after the site's promotion [is still recorded](promoted_site_purges_interrupted_copy.md).
+**Cost** One read of the site's role for each purged ambiguous version. A purge after the site's promotion was [a bug too](purged_copy_destroys_retained_version.md).

@@ -57,7 +57,6 @@ func TestStandbyRecordsNoPurgeOfAnInterruptedCopy(t *testing.T) {
 
 func TestPromotedSiteRecordsNoPurgeOfAnInterruptedCopy(t *testing.T) {
 	t.Parallel()
-	removalCount := 0
 	runWithFixture(t, func(f *fixture) {
 		interrupted := f.storeFiles(catalogtest.NewRecord("pilot", 1))
 		_, err := f.catalog.EditSite(f.Context(), func(state *catalog.SiteState) error {
@@ -68,9 +67,6 @@ func TestPromotedSiteRecordsNoPurgeOfAnInterruptedCopy(t *testing.T) {
 		require.NoError(f, f.purgeAmbiguousVersion(interrupted))
 		state, err := f.catalog.GetVideoState(f.Context(), "pilot")
 		require.NoError(f, err)
-		removalCount = len(state.RemovalOrders)
+		require.Empty(f, state.RemovalOrders)
 	})
-	if removalCount > 0 {
-		t.Skip("known issue promoted_site_purges_interrupted_copy: the promoted site has recorded a purge")
-	}
 }

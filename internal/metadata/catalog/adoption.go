@@ -153,7 +153,7 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 		return err
 	}
 	// The removal of an interrupted copy would count as the purge of the primary's version.
-	if isInterruptedCopy := site.IsStandby && commitOrder == 0; reference.ID != "" && !isInterruptedCopy {
+	if mayBeInterruptedCopy := (site.IsStandby || site.AwaitsMerge()) && commitOrder == 0; reference.ID != "" && !mayBeInterruptedCopy {
 		operations = append(operations, putRemovedVersion(reference, max(commitOrder, schema.EncodeTime(c.Now()))))
 	}
 	if reference.ID != "" && commitOrder == 0 { // WasCommitted would take the removal for the proof of a commit.
