@@ -49,12 +49,11 @@ func (g *gateway) handleSettleRequests(store *staging.Store) {
 	})
 }
 
-// settlePeerWrites skips the gateways that do not answer.
-func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) (hasSilentPeer bool, err error) {
+// settlePeerWrites skips the gateways that do not answer, because commits must outlast the loss of one.
+func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) error {
 	if err := g.registry.WaitUntilLoaded(ctx); err != nil {
-		return false, err
+		return err
 	}
-	var hasTimedOut atomic.Bool
 	var group errgroup.Group
 	for _, peer := range g.registry.Load().Nodes {
 		if peer.Role != cluster.RoleGateway || peer.Name == g.node.Name {
@@ -69,7 +68,6 @@ func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) (hasS
 			}()
 			result, err := settleProcedure.Call(ctx, g.node.Client, peer.Address, &settleRequest{PathPrefix: pathPrefix})
 			if err != nil {
-				hasTimedOut.CompareAndSwap(false, ctx.Err() != nil)
 				g.node.Logger.Info("a commit does not wait for the S3 writes of a gateway", "gateway", peer.Name, "error", err)
 			} else if result.Failure != "" {
 				return api.NewProblem(http.StatusServiceUnavailable, "gateway %s has not finished the writes under %q: %s", peer.Name, pathPrefix, result.Failure)
@@ -77,8 +75,7 @@ func (g *gateway) settlePeerWrites(ctx context.Context, pathPrefix string) (hasS
 			return nil
 		})
 	}
-	err = group.Wait()
-	return hasTimedOut.Load(), err
+	return group.Wait()
 }
 
 // hasPeerPendingFile skips the gateways that do not answer, or each delete of an absent video would be logged meanwhile.

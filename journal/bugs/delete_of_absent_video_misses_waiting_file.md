@@ -14,8 +14,8 @@ The question precedes the delete, because a retry is answered from the receipt a
 **Cost.** One more read for each delete. That of an absent video takes another read, and with buckets one call to each gateway, which waits 2 s for a silent one. While metadata is unavailable, a delete starts 0.5 s later.
 
 **Open** if the gateway with the file is silent. `TestEncoders/DeleteOfAnUnreadFile/AbsentVideo` is the expected failure. `4e4d13ae` recorded the delete then too, which stopped the file.
-But `run_history.py` found entries in the change log for IDs without a video or a file while a gateway was cut off, so that was undone. The S3 delete keeps that rule, because its key names a single file.
+But `run_history.py` found entries in the change log for IDs without a video or a file while a gateway was cut off, so that was undone.
 
 `vodstore delete` also looks the ID up first, and fails with "not found" without sending a delete.
 Sending it anyway was not built: a mirrored cluster records every delete, so a mistyped ID could take a video of the other site down while the command reports a failure.
-By reading, a [repeated S3 delete](unread_file_undoes_delete.md) of a video in the trash also misses a file in a silent gateway.
+The [S3 delete](unread_file_undoes_delete.md) misses a file in a silent gateway too.

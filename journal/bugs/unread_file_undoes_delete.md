@@ -7,11 +7,11 @@
 **Cause.** The gateway looked the video up when it had read the file, so the delete seemed to precede it. The delete of an absent video also skipped a silent gateway without leaving a record.
 
 **Fix.** The kernel tells when the last byte arrived. A lookup over 1 s after that is not used, and the file yields to each write since that time instead. If the gateway began to read over 1 s late and finished within 3 s,
-the rest may have been in the sender's socket, so the time of the request counts. The S3 delete of an absent video is recorded if a gateway times out.
+the rest may have been in the sender's socket, so the time of the request counts.
 
-**Test.** `TestEncoders/DeleteOfAnUnreadFile`, which failed without the fix, and the script of this name.
+**Test.** `TestEncoders/DeleteOfAnUnreadFile`, which failed without the fix.
 
-**Cost.** While a registered gateway is silent, an S3 delete of a single file that never existed marks it as deleted, as on a mirrored cluster. A gateway that refuses the connection has no such effect.
+**Open** for an absent video in a gateway that the deleting one cannot reach. `TestEncoders/DeleteOfAnUnreadFile/AbsentKey` and the paused mode of the script of this name are expected to fail.
 
-**Rejected.** The S3 delete of a video that is already in the trash cannot be recorded, because that would end the remaining keys of another directory. Answering 503 would fail each repeated delete until the silent gateway is removed.
-That case is part of [delete_of_absent_video_misses_waiting_file](delete_of_absent_video_misses_waiting_file.md).
+**Attempt.** `4e4d13ae` recorded the delete whenever a gateway timed out, and the script passed. That logged deletes of IDs without a video or a file, and marked them as deleted,
+for as long as any registered gateway was silent, so it was undone. A record without an entry in the change log was not tried.

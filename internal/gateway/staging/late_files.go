@@ -137,7 +137,7 @@ func isSameCommit(x, y *video.Placement) bool {
 }
 
 // stopPendingFile keeps a write of d's key that is in progress from following its delete, which leaves no record if the video is absent.
-// It waits for such writes until deadline, and then records the delete, as it does if a gateway is silent.
+// It waits for such writes until deadline, and then records the delete.
 func (s *Store) stopPendingFile(ctx context.Context, d directory, deadline time.Time) error {
 	lookup, err := s.lookUpVideo(ctx, d)
 	if err != nil || lookup.Current != nil {
@@ -147,9 +147,7 @@ func (s *Store) stopPendingFile(ctx context.Context, d directory, deadline time.
 	defer cancel()
 	path := d.bucket + "/" + d.root
 	ownErr := cmp.Or(s.WaitForRequests(waitContext, path), s.arrivals.waitForPrefix(waitContext, path))
-	hasSilentPeer, peerErr := s.SettlePeerWrites(waitContext, path)
-	// A silent gateway must not fail each repeated delete until its return.
-	if cmp.Or(ownErr, peerErr, waitContext.Err()) == nil && (!hasSilentPeer || lookup.Trashed != nil) {
+	if cmp.Or(ownErr, s.SettlePeerWrites(waitContext, path), waitContext.Err()) == nil {
 		return nil
 	} else if lookup.Trashed != nil { // The record would end the remaining keys of another directory.
 		return api.NewProblem(http.StatusServiceUnavailable, "a write of %q may be in progress: repeat the delete", d.root)

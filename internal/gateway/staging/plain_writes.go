@@ -242,9 +242,6 @@ func (s *Store) SettleWrites(ctx context.Context, pathPrefix string) error {
 // waitForWrites returns once a view of d has the result of each write that its client may take for complete.
 func (s *Store) waitForWrites(ctx context.Context, d directory) error {
 	pathPrefix, peerResult := d.bucket+"/"+d.root, make(chan error, 1)
-	go func() {
-		_, err := s.SettlePeerWrites(ctx, pathPrefix) // Commits must outlast the loss of a gateway.
-		peerResult <- err
-	}()
+	go func() { peerResult <- s.SettlePeerWrites(ctx, pathPrefix) }()
 	return cmp.Or(s.arrivals.waitForPrefix(ctx, pathPrefix), s.SettleWrites(ctx, pathPrefix), <-peerResult)
 }

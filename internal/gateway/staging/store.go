@@ -52,8 +52,8 @@ type Config struct {
 	CheckWritable func(context.Context) error
 	// WaitForRequests waits until the endpoint has begun each write under a pathPrefix that was sent to it.
 	WaitForRequests func(ctx context.Context, pathPrefix string) error
-	// SettlePeerWrites calls SettleWrites on the other gateways. hasSilentPeer means that one has timed out, and may have such writes.
-	SettlePeerWrites func(ctx context.Context, pathPrefix string) (hasSilentPeer bool, err error)
+	// SettlePeerWrites calls SettleWrites on the other gateways.
+	SettlePeerWrites func(ctx context.Context, pathPrefix string) error
 	// HasPeerPendingFile calls HasPendingFile on the other gateways.
 	HasPeerPendingFile func(ctx context.Context, videoID string) bool
 	ServesS3           bool
