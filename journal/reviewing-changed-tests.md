@@ -52,7 +52,7 @@ It also read the edits of existing tests since `456c904e`, and ran no mutant for
 | `TestPurgeOfExpiredVersionsLogsEachVersion` | It expects the same entries in `PurgesAfterExpiry`, an intended change, and none in `Changes`. |
 | `TestWriteWaitsForTheFirstRequestOfEveryEarlierConnection` | Both former cases remain, for a connection that is being read. |
 | `TestEncoders/RunAfterAPipeline` | The expected failure became an assertion for a pipeline that the test holds back. The remainder has an expected failure with a paused gateway. |
-| `TestEncoders`, the delete of an absent video | It remains an expected failure for a file that its gateway has not read. |
+| `TestEncoders`, the deletes of a file that a paused gateway has not read | Two new assertions, for an absent video and an absent key, became expected failures again. That is laxer, and both bugs are listed. |
 | `TestRetiredCopyThatARecordNamesIsKept` | Its retirement has a commit order, because one without now aborts the upload. The assertions are the same. |
 | `TestSnapshotOfManyVersionsWithManyPatternsFitsARequest` | This expected failure became tests of whole mirror runs, and a narrower expected failure. |
 

@@ -5,15 +5,34 @@ See also [unreliable_controller_tests](unreliable_controller_tests.md).
 
 ## Failures on 2 cores
 
-**Open.** One run of `go test ./...` at `e64555e5` on 2 dedicated cores, which it saturated, passed every package outside `test/` in 15 minutes. `test/cluster` took 17 minutes, and two of its tests failed.
-The last two failures are of a separate run of later packages, two at a time, which ended before `recovery`, `metadata`, `player`, `model`, `faults` and `operations` had results. The causes are not confirmed.
+**Partly fixed.** At `e64555e5`, `go test ./...` on 2 cores failed four tests, and six packages had no result. `TestSlowGatewayPassesStartsToAPeer` [sent too few requests](unreliable_process_tests.md).
 
-| Test | Symptom | Likely cause |
+**Cause.** An idle cluster takes about a third of a core, mostly in its metadata members. `go test` runs two packages with two tests each, and a test has up to three clusters, so nine were running at once on two pairs of cores.
+Parallel subtests also queue behind all other parallel tests, while their parent's cluster idles. `test/operations` had five such clusters, and most of its subtests had not begun after 12 minutes.
+
+**Fix.** Without `-parallel`, a test waits in `ReservePorts` while as many port blocks as cores are reserved, by any process. One test of each package always runs, because the package's timeout includes its waits.
+On fewer than 8 cores, a test whose subtests share a cluster runs before the parallel ones. `.ci/run` passes `-parallel`, so it is unaffected. `TestLimiterDelaysTestsWithoutAnIdleCore` covers the waiting.
+
+The packages of `test/` then ran once, two at a time on each of two pairs of cores, on the product code of `456c904e`. Builds and other short runs shared those cores. The command has not run as a whole.
+
+| Package | Result |
+| --- | --- |
+| `recovery`, `cluster`, `faults`, `metadata` | Passed in 24, 22, 18 and 14 minutes |
+| `operations`, `maintenance` | Passed in 9 and 8 minutes |
+| `installation`, `bench`, `storeddata`, `model`, `overload` | Passed in under 5 minutes each |
+| `site` | Two tests failed, and the run was ended after 21 minutes. |
+| `console` | One test failed, in 14 minutes. |
+| `s3`, `player` | The runs were ended after about 15 minutes, without a failure. A second, shorter run of `s3` had one. |
+
+| Test | Cause | State |
 | --- | --- | --- |
-| `TestSlowGatewayPassesStartsToAPeer` | The peer never took both starts of an attempt. | Fixed: [too few requests](unreliable_process_tests.md). |
-| `TestProxyRepeatsAStartThatAFullGatewayCannotTake` | One request was forwarded, where none is expected. | nginx took a gateway for paused, and used another. |
-| `TestFaultsLoseNoMirroredWriteAndNoTakedown` | No upload was confirmed as mirrored during the faults, which the test needs for its checks. | The faults interrupted the slow copies. |
-| `TestReplicasFillTheDisksAndYieldToUploadsWithoutAController` | The replicas did not converge in time. | Unknown; 10 of their copies had failed. |
+| `TestProxyRepeatsAStartThatAFullGatewayCannotTake`, `TestReplicasFillTheDisksAndYieldToUploadsWithoutAController` | Not confirmed | Both passed unchanged in that run. |
+| `TestFaultsLoseNoMirroredWriteAndNoTakedown` | Its clients wait at most 3 s for a confirmation, and it needs one. Alone on 2 cores it had 22, and beside other packages none in three runs. | **Open.** Continuing its faults for 90 s more confirmed none of 103 uploads, and was reverted. |
+| `TestTakedownsHoldOnEveryPath` | It starts thousands of streams as fast as it can, and admission refused some for lack of CPU time. | Its clusters run with `no-admission`. It passed alone on 2 cores in 5 minutes. **Open:** beside `test/s3` and the linter, two reads got 503. |
+| `TestTrashPage` | By reading, it restored the listed videos before the list had lost the erased one. | It waits for that, and passed once. |
+| `TestEncoders/KilledGateway` | Probably it counted the intents of the previous subtest. `Demotion` then failed too. | `4e4d13ae` waits for those. `TestEncoders` passed once afterwards. |
+
+**Rejected.** A strict limit across packages: a package that waits for another would exceed its 30 minutes. A plain semaphore deadlocks, because waiting tests occupy the `-parallel` slots that a running test's subtests need.
 
 ## A data race in `TestUndecodableKeysStopNoLoop`
 
