@@ -18,11 +18,11 @@ The packages of `test/` then ran once, two at a time on each of two pairs of cor
 | Package | Result |
 | --- | --- |
 | `recovery`, `cluster`, `faults`, `metadata` | Passed in 24, 22, 18 and 14 minutes |
-| `operations`, `maintenance` | Passed in 9 and 8 minutes |
+| `player`, `operations`, `maintenance` | Passed in 15, 9 and 8 minutes |
 | `installation`, `bench`, `storeddata`, `model`, `overload` | Passed in under 5 minutes each |
 | `site` | Two tests failed, and the run was ended after 21 minutes. |
 | `console` | One test failed, in 14 minutes. |
-| `s3`, `player` | The runs were ended after about 15 minutes, without a failure. A second, shorter run of `s3` had one. |
+| `s3` | The run was ended after 15 minutes, without a failure. A second, shorter run had one. |
 
 | Test | Cause | State |
 | --- | --- | --- |
