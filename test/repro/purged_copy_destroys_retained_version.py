@@ -3,7 +3,7 @@
 `catalog purge --all` then removes the files of the interrupted copy. The failback must keep that version on the former primary.
 
 CONTROL=1 purges before the promotion."""
-import glob, signal, time
+import glob, signal
 
 from library.checks import IS_CONTROL, check_condition, log_message, wait_until
 from library.sites import Site, Sites, run_sites
@@ -21,7 +21,7 @@ def run_schedule(sites: Sites) -> None:
     primary.start_client("mirror", *primary.list_mirror_arguments(standby))
     assert wait_until(lambda: glob.glob(f"{standby.directory}/s*/*/{version[:8]}*"), 60, 0.005), "the copy has not begun"
     standby.signal_nodes(standby.members, signal.SIGSTOP)
-    time.sleep(3)
+    assert wait_until(lambda: sum(not path.endswith(".tmp") for path in glob.glob(f"{standby.directory}/s*/*/{version[:8]}*")) >= 12, 20), "the copy has under 12 fragments after 20 s"
     standby.stop_nodes(standby.gateways + standby.members)
     primary.stop_client("mirror")
     primary.upload_random_video("film")
