@@ -12,6 +12,6 @@
 **Test** `TestRebuildRecordsNoRemovalOfAnAbortedUpload`, `TestCommitIsRecognizedWithoutItsIntent`, and the script.
 
 **Cost** One key for each purged ambiguous version. If that version had been committed, its objects can be listed as staged again.
-No backup has the intent, so it does not outlast a second loss of the catalog. That matters only until a compaction drops the snapshot, an hour after the failed commit.
+No backup has the intent, so it does not outlast a second loss of the catalog. That matters only until a compaction drops the snapshot, an hour after the failed commit. That [remains open](second_loss_drops_staged_objects.md).
 
 **Rejected** Dropping the snapshot when a commit fails misses a killed gateway, and [the mirror](interrupted_copy_counts_as_purge.md). The value of a removal has no room for a flag that v0.8.0 could read.

@@ -11,3 +11,4 @@
 **Test** `TestPromotedSiteRecordsNoPurgeOfAnInterruptedCopy`, and the script.
 
 **Cost** Files do not show whether the mirror or a client wrote them. If such a site purges a client's version whose markers are all on lost nodes, a salvage may offer that upload again (by reading).
+Two attempts on the rebuild's fixture did not show that: the purge is refused while those nodes are up, because their markers prove the upload, and while they are down, because they have its files.
