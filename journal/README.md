@@ -169,6 +169,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [checking-the-growth-round](checking-the-growth-round.md): The check of the trash, availability, the change log and the S3 endpoint.
 - [model-test](model-test.md): A model-based test of recovery, and what it found.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
+- [checking-the-bug-round](checking-the-bug-round.md): Every long check on one commit, and what each cost or found.
 - [checking-the-final-code](checking-the-final-code.md): Faults aimed at delegated reads, passed load and old catalog disks, and the final runs.
 - [reviewing-changed-tests](reviewing-changed-tests.md): Whether the edited tests are as strict as before.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.

@@ -44,4 +44,5 @@ Both had 4 cores and seed 4801, without the race detector.
 
 `LocalCluster` passed on `e940f076` with its default seed. In the slow detections, up to two passes ended within half of the computed time of one, so the limit on the pace detects only a scrub that is several times too slow.
 
-**Open.** The run of 15 minutes was not repeated. Nothing here makes repairs faster, and they have [fallen behind on 3 or 4 cores](unreliable_tests.md#repairs-exceeded-the-limit-of-testallfeatures) in long runs.
+**Open.** On `89e04cad` and 6 cores, the run of 15 minutes **failed**, and ended after three rounds, 134,414 requests and 464 faults. Two emptied nodes and one with 4,792 corrupt copies were damaged within 10 s, and each had an unrepaired copy 3 minutes later.
+There was no other violation, and no stall. The test recorded 248 shortages of CPU time. Nothing here makes repairs faster, and they have [fallen behind on 3 or 4 cores](unreliable_tests.md#repairs-exceeded-the-limit-of-testallfeatures) in long runs.

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,4 +118,27 @@ func TestFailedHideIsDecidedByTheFirstRebuild(t *testing.T) {
 // In this schedule, a hide is pending when 38 nodes of the video's range are declared lost.
 func TestHideIsPublishedWithoutLostNodes(t *testing.T) {
 	checkSchedule(t, generateSchedule(43967))
+}
+
+// In this schedule, a delete is pending while all storage nodes are drained and replaced.
+func TestPendingWriteIsPublishedAfterAReplacementOfAllNodes(t *testing.T) {
+	violation, log := runSchedule(t, generateSchedule(103792))
+	if strings.HasPrefix(violation, "failed request") && strings.Contains(violation, "0 nodes for video") {
+		t.Skip("known issue replaced_fleet_keeps_write_pending: " + violation)
+	}
+	require.Empty(t, violation, log)
+}
+
+// In this schedule, a delete commits during a rebuild on a member that has missed the video's last upload.
+func TestDeleteInARebuildLeavesOneTrashEntry(t *testing.T) {
+	steps, err := parseSchedule(strings.Join([]string{
+		"enable-trash a 3600", "upload a 912", "stop-member a 648", "upload a 547", "swap-nodes a 155",
+		"force-recovery b 849", "delete a 703", "stop-member a 956", "force-recovery a 627", "converge a 300",
+	}, "\n"))
+	require.NoError(t, err)
+	violation, log := runSchedule(t, steps)
+	if strings.HasPrefix(violation, "wrong answer") && strings.Contains(violation, "the trash has") {
+		t.Skip("known issue delete_in_rebuild_lists_two_entries: " + violation)
+	}
+	require.Empty(t, violation, log)
 }
